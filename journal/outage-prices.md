@@ -53,6 +53,9 @@ The remaining deferral is the longest that is safe. Below the live positions' ma
 | --- | --- |
 | A position without collateral, in a market without an index timeout, earns the credit | The credit is gone |
 | The range of indexes credits a loss that the account never had | The range is gone |
+| A queued price fires stops at a reopening, although the halt was for that price | [Fixed](bugs/r6-rules2-lead-03-queued-price-survives-halt.md) |
+| A trader can keep a queue of prices non-empty, so that every slice retries the deferred stops | Refuted by reading. Price reports can do the same, retries have their own budget for each batch, and holders take turns |
+| After an upgrade, an old excess names the wrong markets | [Fixed](bugs/r6-rules2-lead-08-old-excess-survives-upgrade.md) |
 | Within a grace period a winner can pass on the awaited haircut | True as under version 5, because the scan pauses for up to 30 s. It is listed with [that delay](bugs/r6-k13-missing-price-delays-all-stops.md) |
 
 ## Funding

@@ -44,8 +44,8 @@ limits and the open-interest cap bound the amount. From rules version 5 [a cap f
 ## The bound under rules version 6
 
 Let D be the pair's deficit, G its gain in the gap's market, H the other winners' gains there, and C the market's cap. Those gains [pay D - C in proportion](r6-k06-haircut-in-another-market.md), so the pair's profit is
-C + (D - C) * H / (G + H). D is at most G, so that is below C + H at any size, with no setting. Other traders lose only gains of that same gap, and the fund at most half.
-An owner that also moves G to a third account, through a hedge in a second market that gaps too, reaches the fee account and the rest of the fund.
+C + (D - C) * H / (G + H). D is at most G, so that is below C + H at any size, with no setting. [Passing G on by a trade](r6-k05-winner-shifts-its-haircut.md) does not lower the pair's share. The fund loses at most half for each market that gaps.
+An owner that also moves G to a third account, through a hedge in a second market that gaps too, reaches the other winners' gains, the fee account and the rest of the fund.
 
 A default limit of open interest L cannot lower this bound without a worse fault:
 

@@ -95,6 +95,41 @@ final class HaircutOrderScenarioTest extends ScenarioSupport {
         assertThat(getCash(FUND)).isEqualTo(convertToCash(1_000));
     }
 
+    /** B and C gain 4,000 each, and the haircut is 1,000. B passes a part of its gain to its accomplice E. */
+    @ParameterizedTest
+    @CsvSource({"100, false", "101, false", "104, false", "101, true", "104, true"})
+    void winnerCannotShiftItsHaircutToAnotherWinnerByATrade(int price, boolean isIsolated) {
+        driver.depositCash(FUND, convertToCash(2_000));
+        if (isIsolated) {
+            isolateMarket(B, 2, /* leverage= */ 1);
+        }
+        executeTrade(1, A, B, 100, 100);
+        executeTrade(1, D, C, 100, 100);
+        movePrices(
+                Map.of(1, 6_000L),
+                encodeOrder(E, 2, Side.SELL, 1_000, price),
+                encodeOrder(B, 2, Side.BUY, 1_000, price));
+
+        assertThat(getProfit(C)).as("profit of the other winner").isEqualTo(convertToCash(3_500));
+        assertThat(getProfit(B) + getProfit(E)).isEqualTo(convertToCash(3_500));
+    }
+
+    /** Rules version 5 keeps the excess of market 1 for the whole window. */
+    @Test
+    void winnersOfAGapsMarketFromBeforeAnUpgradePayNothingForALaterGap() {
+        executor.setRulesVersion(RulesVersion.V5);
+        executeTrade(1, A, B, 100, 100);
+        movePrices(Map.of(1, 6_000L));
+        driver.depositCash(A, convertToCash(2_000));
+        executeTrade(1, C, D, 100, 60);
+        executeTrade(2, A, B, 100, 100);
+        driver.drainPendingWork();
+        executor.setRulesVersion(RulesVersion.CURRENT);
+        movePrices(Map.of(1, 7_000L, 2, 6_000L));
+
+        checkProfits(/* profitOfB= */ 4_000, /* profitOfC= */ 1_000);
+    }
+
     @Test
     void winnersOfAnEarlierGapsMarketPayNothingForALaterGap() {
         executeTrade(1, A, B, 100, 100);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -166,6 +167,20 @@ final class ReturningPriceScenarioTest extends ScenarioSupport {
                 .toArray());
         driver.drainPendingWork();
         return getPositionLots(A);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HALTED, false", "CANCEL_ONLY, true"})
+    void queuedPriceFiresNoStopAfterAHalt(MarketMode mode, boolean firesAllStops) {
+        sendCommands(A, 100, _ -> createStop(99, 0).encodeCommand());
+        reportInOneBatch(97, 100);
+        driver.administerExchange(Commands.encodeMarketMode(1, mode));
+        long lots = getPositionLots(A);
+        assertThat(lots).isGreaterThan(-100);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(A)).isEqualTo(firesAllStops ? -100 : lots);
     }
 
     @Test

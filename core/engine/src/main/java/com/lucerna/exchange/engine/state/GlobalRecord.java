@@ -109,6 +109,11 @@ public final class GlobalRecord {
     /** Which gains the present haircut takes. 0 is the first choice. */
     public static final Field.Uint8 HAIRCUT_SOURCE = LAYOUT.addUint8("haircutSource");
 
+    /** The payable gains from trade prices that the present haircut has measured with the gap's gains. */
+    public static final Field.Int64 TRADE_GAIN_TOTAL = LAYOUT.addInt64("tradeGainTotal");
+    /** The part of the gap's gains that their holders have lost by trade prices. */
+    public static final Field.Int64 PASSED_GAIN_TOTAL = LAYOUT.addInt64("passedGainTotal");
+
     // By bucket of the InsuranceDraws.
     static final List<Field.Int64> INSURANCE_DRAW_TIMES_MS =
             InsuranceDraws.addBucketFields(LAYOUT, INSURANCE_WINDOW_START_MS, "timeMs");
@@ -120,7 +125,7 @@ public final class GlobalRecord {
                     RulesVersion.V6, INSURANCE_DRAW_TIMES_MS.stream().skip(1).toArray(Field[]::new))
             .introduceFields(
                     RulesVersion.V6, INSURANCE_DRAWN_TOTALS.stream().skip(1).toArray(Field[]::new))
-            .introduceFields(RulesVersion.V6, RETRY_CURSOR, HAIRCUT_SOURCE)
+            .introduceFields(RulesVersion.V6, RETRY_CURSOR, HAIRCUT_SOURCE, TRADE_GAIN_TOTAL, PASSED_GAIN_TOTAL)
             .introduceFields(RulesVersion.V5, HAS_STOP_TERMS, REQUEST_OFFSET_MS, SCAN_LEVEL, REQUESTED_SCAN_LEVEL)
             .introduceFields(
                     RulesVersion.V5,

@@ -122,6 +122,11 @@ public final class MarketTriggers {
         }
     }
 
+    public void dropQueuedPrices() {
+        markQueue.removePrices(0, PriceQueue.CAPACITY);
+        lastPriceQueue.removePrices(0, PriceQueue.CAPACITY);
+    }
+
     /** Drops the oldest price of each queue, although it has reached an order. */
     public void dropOldestPrices() {
         for (int slot = 0; slot < SLOT_COUNT; slot += LAST_PRICE) {

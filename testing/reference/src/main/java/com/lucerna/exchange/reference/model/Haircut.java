@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -21,6 +22,8 @@ final class Haircut {
     private final Ledger ledger;
     private Source source = Source.GAP;
     private long gainTotal;
+    private long tradeGainTotal;
+    private long passedGainTotal;
 
     Haircut(ExchangeState state, Ledger ledger) {
         this.state = state;
@@ -30,6 +33,8 @@ final class Haircut {
     void clearMeasurement() {
         source = Source.GAP;
         gainTotal = 0;
+        tradeGainTotal = 0;
+        passedGainTotal = 0;
     }
 
     /** Measures or collects, and returns the cost beyond that of a visit. */
@@ -47,21 +52,32 @@ final class Haircut {
         }
         int cost = accounts.size() - 1;
         for (Account held : accounts) {
-            boolean readsOffsets = getSource() != Source.ALL && state.solvency.computeGain(held) > 0;
+            boolean readsOffsets =
+                    getSource() == Source.GAP || (getSource() == Source.TRADES && state.solvency.computeGain(held) > 0);
             cost += readsOffsets ? state.solvency.getDriftOffsets(held).size() / 4 : 0;
         }
         long netGain = sumAmounts(accounts, this::computePayableGain) - sumAmounts(accounts, this::computeBorneLoss);
-        long gain = Math.clamp(netGain, 0, sumAmounts(accounts, this::computeSourceGain));
+        long gain = Math.clamp(netGain, 0, sumAmounts(accounts, held -> computeSourceGain(held, getSource())));
+        long tradeGain = Math.clamp(netGain, 0, sumAmounts(accounts, this::computeMaxPayment)) - gain;
         if (isMeasuring) {
             gainTotal = Math.min(MAX_TOTAL, gainTotal + gain);
+            tradeGainTotal = Math.min(MAX_TOTAL, tradeGainTotal + tradeGain);
+            passedGainTotal = Math.min(
+                    MAX_TOTAL, passedGainTotal + (getSource() == Source.GAP ? computePassedGain(accounts) : 0));
         } else {
-            collectShare(accounts, gain);
+            long passedShare = tradeGainTotal == 0
+                    ? 0
+                    : Arithmetic.divideCeil(multiply(tradeGain, passedGainTotal), tradeGainTotal)
+                            .min(BigInteger.valueOf(tradeGain))
+                            .longValueExact();
+            collectShare(accounts, gain + passedShare);
         }
         return cost;
     }
 
     /** Returns whether the measured gains or the exchange pay anything. */
     boolean beginCollecting() {
+        gainTotal = Math.min(MAX_TOTAL, gainTotal + Math.min(tradeGainTotal, passedGainTotal));
         if (gainTotal > 0 || getSource() == Source.GAP) {
             return gainTotal > 0;
         }
@@ -92,7 +108,7 @@ final class Haircut {
                 Arithmetic.divideCeil(multiply(state.insurance.computeShortfall(), gain), gainTotal), 0, gain);
         gainTotal -= gain;
         for (Account account : accounts) {
-            long payment = Math.min(share, computeSourceGain(account));
+            long payment = Math.min(share, computeMaxPayment(account));
             state.solvency.addGain(account, -payment);
             ledger.chargeHaircut(account, payment);
             share -= payment;
@@ -111,9 +127,24 @@ final class Haircut {
         return Math.max(0, -state.solvency.computeGain(account) - Math.max(0, -account.computeEquity()));
     }
 
-    private long computeSourceGain(Account account) {
+    /** Returns how much of the accounts' gains in the gap's markets they have lost other than by moves. */
+    private long computePassedGain(List<Account> accounts) {
+        long loss = sumAmounts(
+                accounts,
+                account -> sumMoveGains(account, /* hasExcess= */ true)
+                        + sumMoveGains(account, /* hasExcess= */ false)
+                        - state.solvency.computeGain(account));
+        return Math.clamp(
+                loss, 0, sumAmounts(accounts, account -> Math.max(0, sumMoveGains(account, /* hasExcess= */ true))));
+    }
+
+    private long computeMaxPayment(Account account) {
+        return computeSourceGain(account, getSource() == Source.GAP ? Source.TRADES : getSource());
+    }
+
+    private long computeSourceGain(Account account, Source gainSource) {
         long remainingGain = state.solvency.computeGain(account) - sumMoveGains(account, /* hasExcess= */ false);
-        long gain = switch (getSource()) {
+        long gain = switch (gainSource) {
             case GAP -> Math.min(remainingGain, sumMoveGains(account, /* hasExcess= */ true));
             case TRADES -> remainingGain;
             case ALL -> Long.MAX_VALUE;

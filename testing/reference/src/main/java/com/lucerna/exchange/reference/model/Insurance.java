@@ -83,6 +83,9 @@ final class Insurance {
         if (!state.hasRules(RulesVersion.V5) || change == 0) {
             return;
         }
+        if (change > 0) {
+            clearCoveredExcess();
+        }
         claimsByAccount.merge(account.id, change, Math::addExact);
         Map<Integer, Long> weights =
                 collectWeights(account, position -> Solvency.computeMaxLoss(position.market, position.lots));

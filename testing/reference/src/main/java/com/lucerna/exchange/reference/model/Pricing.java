@@ -138,6 +138,10 @@ final class Pricing {
             recordMarkSources(market);
             moveMark(market, computeMarkTicks(market), true, false);
         }
+        if (mode == MarketMode.HALTED) {
+            market.queuedMarksTicks.clear();
+            market.queuedLastPricesTicks.clear();
+        }
         market.mode = mode;
         events.emitPriceEvent(market);
     }

@@ -82,6 +82,10 @@ public final class InsuranceFund {
         if (change == 0) {
             return;
         }
+        if (change > 0) {
+            // Rules version 5 leaves the excess of earlier gaps.
+            clearCoveredExcess();
+        }
         addToClaim(account, change);
         if (AccountRecord.POSITION_COUNT.get(account) == 0) {
             addToReserve(Math.clamp(change, 0, getFreeCash()));

@@ -77,6 +77,10 @@ public final class MarketModes {
         boolean wasDelisted = market.hasMode(MarketMode.DELISTED);
         boolean wasFrozen = oracle.isMarkFrozen(market);
         state.markets.setMode(market, mode);
+        if (mode == MarketMode.HALTED) {
+            // The administrator may halt the market because one of those prices was wrong.
+            market.triggers.dropQueuedPrices();
+        }
         if (wasDelisted) {
             oracle.fixPrice(market, 0);
             if (state.getRules().clearsLastPriceAtRelisting()) {

@@ -40,6 +40,8 @@ final class Haircut {
         GlobalRecord.DEFICIT.set(global, GlobalRecord.SCAN_DEFICIT.get(global));
         GlobalRecord.SCAN_DEFICIT.set(global, 0);
         GlobalRecord.GAIN_TOTAL.set(global, 0);
+        GlobalRecord.TRADE_GAIN_TOTAL.set(global, 0);
+        GlobalRecord.PASSED_GAIN_TOTAL.set(global, 0);
         GlobalRecord.HAIRCUT_SOURCE.set(global, PayableGains.GAP_GAINS);
         ledger.getInsuranceFund().clearCoveredExcess();
     }
@@ -54,13 +56,16 @@ final class Haircut {
             return 0;
         }
         addSaturating(GlobalRecord.GAIN_TOTAL, gains.payableGain);
+        addSaturating(GlobalRecord.TRADE_GAIN_TOTAL, gains.tradeGain);
+        addSaturating(GlobalRecord.PASSED_GAIN_TOTAL, gains.passedGain);
         return gains.cost;
     }
 
     /** Returns the next phase. The exchange pays before the gains of other markets do. */
     int endMeasuring() {
-        long gainTotal = GlobalRecord.GAIN_TOTAL.get(global);
-        if (gainTotal > 0 || (getSource() != PayableGains.GAP_GAINS && collectFromExchange())) {
+        addSaturating(GlobalRecord.GAIN_TOTAL, scaleTradeGain(GlobalRecord.TRADE_GAIN_TOTAL.get(global)));
+        if (GlobalRecord.GAIN_TOTAL.get(global) > 0
+                || (getSource() != PayableGains.GAP_GAINS && collectFromExchange())) {
             return ScanPhases.COLLECTING;
         }
         if (getSource() == PayableGains.ALL_GAINS) {
@@ -75,7 +80,7 @@ final class Haircut {
         if (!evaluateGains(account)) {
             return 0;
         }
-        long gain = gains.payableGain;
+        long gain = gains.payableGain + scaleTradeGain(gains.tradeGain);
         long total = Math.max(gain, GlobalRecord.GAIN_TOTAL.get(global));
         long share = gain == 0 ? 0 : Math.min(gain, Arithmetic.multiplyDivideUp(getShortfall(), gain, total));
         GlobalRecord.GAIN_TOTAL.set(global, total - gain);
@@ -88,6 +93,15 @@ final class Haircut {
             }
         }
         return gains.cost;
+    }
+
+    /** Gains from trade prices pay with the gap's gains as far as those were passed on, so that passing one on shifts no haircut. */
+    private long scaleTradeGain(long tradeGain) {
+        long total = GlobalRecord.TRADE_GAIN_TOTAL.get(global);
+        return total == 0
+                ? 0
+                : Arithmetic.multiplyDivideUp(
+                        tradeGain, Math.min(total, GlobalRecord.PASSED_GAIN_TOTAL.get(global)), total);
     }
 
     /** Returns false for an isolated account whose holder the phase has visited. It makes an idle holder active. */

@@ -34,6 +34,11 @@ final class PayableGains {
     final long[] payers = new long[EngineLimits.MAX_MARKET_ID + 1];
     final long[] maxPayments = new long[payers.length];
     long payableGain;
+    /** For {@link #GAP_GAINS}, by how much the payable gain of {@link #TRADE_GAINS} is higher. Otherwise 0. */
+    long tradeGain;
+    /** For {@link #GAP_GAINS}, how much of those gains the holder has lost by trade prices and charges. Otherwise 0. */
+    long passedGain;
+
     int cost;
 
     private final ExchangeState state;
@@ -43,6 +48,13 @@ final class PayableGains {
     private long gainSum;
     private long sourceSum;
     private long lossSum;
+    private long maxPaymentSum;
+    private long gapGainSum;
+    private long tradeLossSum;
+
+    // The results of the last call of measureMoveGains.
+    private long gapGain;
+    private long otherGain;
 
     PayableGains(ExchangeState state, MarginCalculator margin, GainHold hold) {
         this.state = state;
@@ -55,6 +67,9 @@ final class PayableGains {
         gainSum = 0;
         sourceSum = 0;
         lossSum = 0;
+        maxPaymentSum = 0;
+        gapGainSum = 0;
+        tradeLossSum = 0;
         cost = 0;
         addAccount(holder, source);
         if (state.getRules().ordersHaircutSources()) {
@@ -68,10 +83,19 @@ final class PayableGains {
             }
         }
         payableGain = Math.clamp(gainSum - lossSum, 0, sourceSum);
+        tradeGain = Math.clamp(gainSum - lossSum, 0, maxPaymentSum) - payableGain;
+        passedGain = Math.clamp(tradeLossSum, 0, gapGainSum);
     }
 
     private void addAccount(long account, int source) {
         long gain = hold.computeGain(account);
+        if (source == GAP_GAINS || (source == TRADE_GAINS && gain > 0)) {
+            measureMoveGains(account);
+        }
+        if (source == GAP_GAINS) {
+            gapGainSum = addSaturating(gapGainSum, Math.max(0, gapGain));
+            tradeLossSum = Math.clamp(tradeLossSum + gapGain + otherGain - gain, -MAX_TOTAL, MAX_TOTAL);
+        }
         if (gain == 0) {
             return;
         }
@@ -82,19 +106,19 @@ final class PayableGains {
             return;
         }
         long coveredGain = Math.clamp(margin.equity, 0, gain);
-        long maxPayment = source == ALL_GAINS
-                ? coveredGain
-                : Math.clamp(computeSourceGain(account, gain, source), 0, coveredGain);
+        // Earlier haircuts have lowered only the whole gain.
+        long maxPayment = source == ALL_GAINS ? coveredGain : Math.clamp(gain - otherGain, 0, coveredGain);
         gainSum = addSaturating(gainSum, coveredGain);
-        sourceSum = addSaturating(sourceSum, maxPayment);
+        sourceSum = addSaturating(sourceSum, source == GAP_GAINS ? Math.clamp(gapGain, 0, maxPayment) : maxPayment);
+        maxPaymentSum = addSaturating(maxPaymentSum, maxPayment);
         payers[payerCount] = account;
         maxPayments[payerCount++] = maxPayment;
     }
 
-    private long computeSourceGain(long account, long gain, int source) {
+    private void measureMoveGains(long account) {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
-        long gapGain = 0;
-        long otherGain = 0;
+        gapGain = 0;
+        otherGain = 0;
         for (int marketId = 0;
                 (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
@@ -114,8 +138,6 @@ final class PayableGains {
             otherGain += hasExcess(marketId) ? 0 : amount;
         }
         cost += offsetCount / OFFSETS_PER_COST;
-        // Earlier haircuts have lowered only the whole gain.
-        return source == GAP_GAINS ? Math.min(gapGain, gain - otherGain) : gain - otherGain;
     }
 
     private boolean hasExcess(int marketId) {
