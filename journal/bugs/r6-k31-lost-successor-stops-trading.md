@@ -6,9 +6,8 @@ It was a documented limit, which a review by a model listed as a bug. Trading re
 
 **Cause.** The old cluster cannot tell a dead successor from one that trades beyond a partition.
 
-**The manual way out** was run once on real processes. All of green was killed as soon as a gateway followed it, and its disks were wiped. `restore operator-1-0 --accept-loss` restored green at `COMMIT`.
-Trading and checkpoints resumed, and all 50 earlier orders were there. No test in the project repeats that.
+**The manual way out** is `restore` with an old operator as the source. `LostSuccessorTest` wipes all of green's disks before its first checkpoint, restores it at `COMMIT`, and checks the earlier order, a new one and the next checkpoint.
 
-**What a fix needs.** No fix was built. The registry and the gateways must fence the successor, and prove that it released nothing, before the old cluster resumes.
+**What a fix needs.** No fix was built. A dead green and one that trades with other gateways beyond a partition look the same to blue. The registry and the gateways must fence the successor, and prove that it released nothing, before the old cluster resumes.
 
 **Test.** `OpenClusterBugTest.tradingResumesAfterTheLossOfASealedGreen`, an expected failure.

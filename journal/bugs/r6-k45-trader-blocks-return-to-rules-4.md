@@ -11,4 +11,7 @@ It was a [chosen cost](../return-to-earlier-rules.md), which a review by a model
 **Why the state cannot just be dropped.** Version 4 has one balance for each account. A return can merge an isolated position into it, which puts the cross cash at a risk that the trader excluded, or close the position by force.
 Dropping a leverage, a protection or a stop's terms likewise removes a limit without notice. The expected failure asks for that of a leverage, so it should change with the command. Until then the handoff aborts and loses nothing.
 
+**Why consent is not enough.** The [consent to a return](r6-engine-lead-09-return-forgets-transfer-ids.md) could also void the orders of quotes, protection and scopes, and drop a leverage. That was not built, because any trader could still block the return.
+One deposit with an owner key creates an account from 40,000,000 on, and version 4 has none above 4,194,303. That id names the wallet that receives its withdrawals, so it cannot be changed. A full fix must close such accounts by force.
+
 **Test.** `OpenRuleBugScenarioTest.leverageSettingOfATraderAllowsAReturnToRulesVersion4`, an expected failure.

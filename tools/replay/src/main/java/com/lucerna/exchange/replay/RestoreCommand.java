@@ -78,6 +78,7 @@ public final class RestoreCommand extends OfflineCommand {
     private KeyChanges registeredKeys = KeyChanges.NONE;
 
     private List<KeyRanges.IdRange> unusedKeyIds = List.of();
+    private List<String> lostKeyChanges = List.of();
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
@@ -184,6 +185,8 @@ public final class RestoreCommand extends OfflineCommand {
                 "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals."
                         + " Gateways refuse the keys whose revocation the registry or a log on this host has recorded.");
         out.println(summary);
+        out.println(KeyRollback.REPORT_PREFIX
+                + (lostKeyChanges.isEmpty() ? "none in the registry" : String.join(", ", lostKeyChanges)));
         if (!isLossAccepted) {
             out.println(
                     "Nothing was changed. Compare every surviving source, and repeat the command for the latest with --accept-loss.");
@@ -289,6 +292,8 @@ public final class RestoreCommand extends OfflineCommand {
                     .setFinalStateReader(engine -> {
                         recordedKeyIds = LostKeyChanges.listRecordedKeyIds(deployment, engine);
                         registeredKeys = LostKeyChanges.omitRevokedKeys(registry.readAllKeyChanges(), engine);
+                        lostKeyChanges = KeyRollback.listLostChanges(
+                                engine, ExchangeHistory.loadHistory(deployment), registeredKeys);
                         unusedKeyIds = KeyRanges.listUnusedIds(engine::findKeyId);
                     })
                     .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});

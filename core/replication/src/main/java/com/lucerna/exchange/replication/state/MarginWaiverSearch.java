@@ -17,7 +17,10 @@ import java.util.stream.Stream;
  * may use the result of {@link #startAttempt}.
  */
 public final class MarginWaiverSearch {
-    static final int MAX_ATTEMPT_COUNT = 64;
+    /** The attempts between two hashes, unless so many accounts have failed checks that each needs a share. */
+    static final int BASE_ATTEMPT_LIMIT = 64;
+
+    private static final int ATTEMPTS_PER_ACCOUNT = 4;
     private static final int MAX_RECORDED_CHECK_COUNT = 1 << 16;
 
     private record Check(long position, int accountId, int marketId, long exposureLots) {}
@@ -76,6 +79,7 @@ public final class MarginWaiverSearch {
     private Hypothesis hypothesis = Hypothesis.EMPTY;
     private final List<Hypothesis> pendingHypotheses = new ArrayList<>();
     private int attemptCount;
+    private int attemptLimit = BASE_ATTEMPT_LIMIT;
     private Attempt attempt = new Attempt(List.of());
 
     /** Returns the waivers for a newly loaded engine. */
@@ -108,11 +112,11 @@ public final class MarginWaiverSearch {
                 return true;
             }
         }
-        if (attemptCount < MAX_ATTEMPT_COUNT) {
+        if (attemptCount < attemptLimit) {
             addHypotheses(attempt.listCandidates(matchedPosition, mismatchPosition));
         }
-        if (attemptCount == MAX_ATTEMPT_COUNT || pendingHypotheses.isEmpty()) {
-            attemptCount = attemptCount == 0 ? 0 : MAX_ATTEMPT_COUNT;
+        if (attemptCount == attemptLimit || pendingHypotheses.isEmpty()) {
+            attemptCount = attemptCount == 0 ? 0 : attemptLimit;
             hypothesis = Hypothesis.EMPTY;
             return false;
         }
@@ -126,9 +130,12 @@ public final class MarginWaiverSearch {
         for (Check check : new LinkedHashSet<>(candidates)) {
             pendingHypotheses.add(hypothesis.addCheck(check, seenAccountIds.add(check.accountId)));
         }
+        if (attemptCount == 0) {
+            attemptLimit = Math.max(BASE_ATTEMPT_LIMIT, ATTEMPTS_PER_ACCOUNT * seenAccountIds.size());
+        }
         pendingHypotheses.sort(Hypothesis.LIKELIEST_FIRST);
         pendingHypotheses
-                .subList(Math.min(MAX_ATTEMPT_COUNT, pendingHypotheses.size()), pendingHypotheses.size())
+                .subList(Math.min(attemptLimit, pendingHypotheses.size()), pendingHypotheses.size())
                 .clear();
     }
 

@@ -45,9 +45,9 @@ final class MarginWaiverSearchTest {
         int attemptCount = 0;
         do {
             assertThat(replayLog(1_000)).allMatch(position -> position > 10 && position <= 500);
-        } while (search.reviseWaivers(10, 500) && ++attemptCount <= MarginWaiverSearch.MAX_ATTEMPT_COUNT);
+        } while (search.reviseWaivers(10, 500) && ++attemptCount <= MarginWaiverSearch.BASE_ATTEMPT_LIMIT);
 
-        assertThat(attemptCount).isEqualTo(MarginWaiverSearch.MAX_ATTEMPT_COUNT);
+        assertThat(attemptCount).isEqualTo(MarginWaiverSearch.BASE_ATTEMPT_LIMIT);
         assertThat(replayLog(1_000)).isEmpty();
         assertThat(search.reviseWaivers(10, 500)).isFalse();
     }
@@ -81,9 +81,19 @@ final class MarginWaiverSearchTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-recovery-02-rejections-defeat-waiver-search", message = "whether the search goes on")
     void findsOneWaiverAfterRejectionsOfManyAccounts() {
-        assertFindsRun(MarginWaiverSearch.MAX_ATTEMPT_COUNT, 1, position -> position);
+        assertFindsRun(MarginWaiverSearch.BASE_ATTEMPT_LIMIT, 1, position -> position);
+    }
+
+    @Test
+    void findsARunAfterRejectionsOfManyAccounts() {
+        assertFindsRun(300, 20, position -> Math.min(position, 301));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-recovery-02-rejections-defeat-waiver-search", message = "whether the search goes on")
+    void findsWaiversOfTwoAccountsAfterRejectionsOfManyAccounts() {
+        assertFindsRun(MarginWaiverSearch.BASE_ATTEMPT_LIMIT, 2, position -> position);
     }
 
     /** The log has one hash, at its end. */

@@ -12,11 +12,19 @@ import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationEncoder;
+import com.lucerna.exchange.replay.KeyRollback;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.storage.OfflineLogReader;
+import com.lucerna.exchange.volume.DirectVolume;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,6 +82,7 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                 registry.findLatestCheckpoint()
                         .map(CheckpointCertificate::checkpoint)
                         .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));
+                checkKeyChangesAreHeld(deployment, registry.readAllKeyChanges(), waitingOperators);
             } catch (RegistryUnavailableException _) {
                 checkCertifiedEpochIsHeld(waitingOperators, initialStatuses);
                 System.out.println(
@@ -107,6 +116,38 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
         }
         System.out.println("declared " + serverName + " lost for "
                 + (declaration.areArchivesLost() ? "" : "the present recovery of ") + waitingNames);
+    }
+
+    /** A waiting operator executes no entry, so only its log can show that. The one with the longest log will lead. */
+    private static void checkKeyChangesAreHeld(
+            Deployment deployment, KeyChanges registered, List<Node> waitingOperators) {
+        List<String> lostChanges = List.of();
+        List<String> remoteNames = new ArrayList<>();
+        for (Node operator : waitingOperators) {
+            Path directory = deployment.getDataDirectory(operator.getName());
+            if (!Files.isDirectory(directory) || !OfflineLogReader.hasLog(new DirectVolume(directory))) {
+                remoteNames.add(operator.getName());
+                continue;
+            }
+            try {
+                lostChanges = KeyRollback.listLostChanges(deployment, operator.getName(), registered);
+            } catch (UserInputException | IllegalStateException | UncheckedIOException e) {
+                System.out.println("warning: cannot replay " + operator.getName() + ": " + e.getMessage());
+                remoteNames.add(operator.getName());
+                continue;
+            }
+            if (lostChanges.isEmpty()) {
+                return;
+            }
+        }
+        if (remoteNames.isEmpty()) {
+            throw new UserInputException("the waiting operators lack " + String.join(", ", lostChanges)
+                    + ", so they would accept a revoked key, or give a lost key's secret to another trader;"
+                    + " start the missing operator, or run 'lucerna restore'");
+        }
+        System.out.println("The changes of keys were not checked for " + String.join(", ", remoteNames)
+                + ". First run 'lucerna restore NAME' on their hosts, which changes nothing. If each lists a change after '"
+                + KeyRollback.REPORT_PREFIX.strip() + "', restore instead.");
     }
 
     /** The registry waits for an operator while the running majority lacks receipts, as after a restore. */
