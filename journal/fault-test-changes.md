@@ -420,3 +420,10 @@ Nobody else has read these changes yet.
 `ManifestTest.runningServerIgnoresAnEditedOlderForkedOrMissingFile` now also puts back the administrator's copy of the manifest, as a restored backup does. Without that, the next change no longer forks. Its assertions are the same.
 
 The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster that was never started. It expected `LOADING`, which was the bug r6-console-02.
+
+## Restore
+
+| Change | Reason |
+| --- | --- |
+| `RecordedRevocationTest` adds an earlier record and a revocation of an unknown key; `AdoptionRunbookTest` adds a backup, a restore and an empty trace | More cases, with the earlier assertions |
+| `RestoreTest` computes key ranges with `KeyRanges`; `MarginWaiverSearchTest` uses the renamed limit | The assertions are the same |
