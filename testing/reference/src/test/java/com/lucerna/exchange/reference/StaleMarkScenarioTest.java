@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -318,6 +319,38 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         moveMark(1, 98);
 
         assertThat(getFirstMarketLots(A)).isEqualTo(lots);
+    }
+
+    /** The scan reaches A before its stop is in turn. The fill raises its equity from -100 to 110, which is under its margin. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void stopThatRestoresSolvencyKeepsTheGracePeriod(int otherStopCount) {
+        executeTrade(1, A, B, 100, 100);
+        placeSellStop(A, 10, 90);
+        executeTrade(1, C, B, 100, 100);
+        IntStream.range(0, otherStopCount).forEach(_ -> placeSellStop(C, 1, 99));
+        placeOrder(D, Side.BUY, 110, 100);
+        driver.advanceTime(7_000);
+        moveMark(1, 79);
+
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+        assertThat(getFirstMarketLots(A)).isEqualTo(90);
+    }
+
+    /** The fill raises the equity from 400 to 560, which covers the margin of each side alone. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void stopThatRestoresTheMarginOfEachSideDefersTheLiquidation(int otherStopCount) {
+        openHedge();
+        placeSellStop(A, 10, 90);
+        executeTrade(1, C, B, 100, 100);
+        IntStream.range(0, otherStopCount).forEach(_ -> placeSellStop(C, 1, 99));
+        placeOrder(D, Side.BUY, 110, 100);
+        makeMarkStale(Cause.HALT);
+        moveMark(1, 84);
+
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+        assertThat(getFirstMarketLots(A)).isEqualTo(90);
     }
 
     /** Both markets halve. With both marks current, A would keep an equity of 500, above its maintenance margin. */

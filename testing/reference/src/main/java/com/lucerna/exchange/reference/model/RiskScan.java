@@ -269,7 +269,9 @@ final class RiskScan {
         }
         if (state.hasRules(RulesVersion.V6) && !account.isLiquidating) {
             budget -= orderEntry.fireReducingStops(account);
-            if (account.computeEquity() >= account.computeMaintenanceMargin()) {
+            if (account.computeEquity() >= account.computeMaintenanceMargin()
+                    || (state.steadyMs < state.graceEndTimeMs && account.computeEquity() >= 0)
+                    || state.staleMarks.defersLiquidation(account)) {
                 return false;
             }
         }

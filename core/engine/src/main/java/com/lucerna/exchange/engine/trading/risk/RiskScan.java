@@ -244,21 +244,17 @@ public final class RiskScan {
             return true;
         }
         accounts.setScanLevel(account, ScanLevels.AT_RISK);
-        if (OutageGrace.isActive(state) && margin.equity >= 0 && AccountRecord.IS_LIQUIDATING.get(account) == 0) {
-            if (state.getRules().holdsGainsUnderMargin()) {
+        if (defersLiquidation(account)) {
+            if (OutageGrace.isActive(state) && state.getRules().holdsGainsUnderMargin()) {
                 // Any move can bankrupt the account. The end of the grace period requests the next scan.
                 hold.holdForNextScan();
             }
             return true;
         }
-        if (AccountRecord.IS_LIQUIDATING.get(account) == 0
-                && StaleMarks.defersLiquidation(state, account, margin.equity, margin.maintenanceMargin)) {
-            return true;
-        }
         if (AccountRecord.IS_LIQUIDATING.get(account) == 0 && state.getRules().firesStopsBeforeLiquidation()) {
             budget -= triggers.fireReducingStops(account);
             margin.evaluateAccount(account);
-            if (margin.equity >= margin.maintenanceMargin) {
+            if (margin.equity >= margin.maintenanceMargin || defersLiquidation(account)) {
                 return false;
             }
         }
@@ -271,6 +267,13 @@ public final class RiskScan {
         }
         haircut.recordEquity(margin.equity);
         return true;
+    }
+
+    /** The account must be the one that was evaluated last. */
+    private boolean defersLiquidation(long account) {
+        return AccountRecord.IS_LIQUIDATING.get(account) == 0
+                && ((OutageGrace.isActive(state) && margin.equity >= 0)
+                        || StaleMarks.defersLiquidation(state, account, margin.equity, margin.maintenanceMargin));
     }
 
     /** An account without positions and orders stays in every scan, so that the idle check finds it. */

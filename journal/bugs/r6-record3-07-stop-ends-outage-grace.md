@@ -1,0 +1,13 @@
+# Other traders' stops get a solvent account liquidated within the grace period
+
+State: fixed. It was never released.
+
+A model tester found it under random load, on real processes. After an outage and a gap, an account's stop made it solvent, and the rest of its position was liquidated at once. Without 60 other due stops it was spared.
+
+**Cause.** The scan reached the account before its stop, and checked the grace period at that negative equity. After it had fired the stop itself, it checked only the maintenance margin.
+
+**Fix.** One predicate covers the grace period and a stale hedge, and the scan checks it before and after the stops.
+
+**Cost.** One more visit of such an account.
+
+**Tests.** `StaleMarkScenarioTest.stopThatRestoresSolvencyKeepsTheGracePeriod` and `stopThatRestoresTheMarginOfEachSideDefersTheLiquidation`.
