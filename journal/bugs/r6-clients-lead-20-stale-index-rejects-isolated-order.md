@@ -1,6 +1,6 @@
 # With a stale index, an isolated order is rejected whatever the cash
 
-State: open. The reported case is fixed.
+State: fixed.
 
 A model tester showed it on real processes. An account with 1,000,000 sent an isolated buy worth 100, and got `INSUFFICIENT_MARGIN`. The same cross order rested.
 
@@ -8,10 +8,13 @@ A model tester showed it on real processes. An account with 1,000,000 sent an is
 
 **Fix.** Under rules version 6, an order that is accepted at a stale index takes the whole notional of the position that it would give. The setting's `collateralPriority` tells those orders from earlier ones.
 What no fill has used returns directly before the next price.
+The first fix returned only that of 4,096 accounts before the price, so a gap could take that of the others. Now only 4,096 accounts can have such collateral, and the price releases them all.
 
 **Rejected.** Counting all open orders lets one small order keep the margin of a cancelled one. A release after the price lets an order of one lot expose the position's whole notional to the gap.
+A release without a bound makes one batch as long as traders like. Delaying the price delays liquidations, and cannot apply to a price that the administrator sets.
 
-**Cost.** One field in each margin setting. A batch returns the collateral of 4,096 accounts before its prices, and that of any more after them.
+**Cost.** One field in each margin setting. While 4,096 accounts have such collateral, another account's isolated order that can rest and needs a top-up at a stale index is `LIMIT_EXCEEDED`.
+One person with that many funded accounts can cause this until the next price. Closing orders, orders that cannot rest, cross orders and live markets are not affected.
 
 **Tests.** `IsolatedCashTest`: `isolatedOrderRestsAtAStaleIndex`, `isolatedOrdersTradeAtAStaleIndexAndReturnTheirCollateralAtTheNextPrice` and `gapTakesNoCollateralOfAnOrderThatHasNotFilled`.
-`CollateralReleaseBudgetTest.gapTakesNoUnusedCollateralOfAnyNumberOfAccounts` is an expected failure for the 4,097th account.
+`CollateralReleaseBudgetTest.gapTakesNoUnusedCollateralOfAnyNumberOfAccounts` covers the limit, in the engine alone. The reference model has the same rule, but no test reaches its limit.

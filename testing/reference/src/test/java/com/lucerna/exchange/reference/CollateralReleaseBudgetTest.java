@@ -4,10 +4,11 @@ import static com.lucerna.exchange.reference.ScenarioSupport.AMPLE_CASH;
 import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.MarketParameters;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Each account has an isolated long of 10 lots from 100, and places an order of one lot at a stale index. The next price is 70. */
 final class CollateralReleaseBudgetTest {
     private static final int SELLER_ID = 2;
+    private static final int MAX_ACCOUNT_COUNT = 4_096;
 
     /** The position's margin of 100, and the order's of 15. */
     private static final long EXPECTED_LOSS = convertToCash(115);
@@ -32,24 +34,13 @@ final class CollateralReleaseBudgetTest {
             new ExchangeDriver(new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER));
 
     @Test
-    void gapTakesNoUnusedCollateralWithinTheBudget() {
-        assertThat(computeMaxLoss(4_096)).isEqualTo(EXPECTED_LOSS);
-    }
-
-    @Test
-    @ExpectedFailure(
-            bug = "r6-clients-lead-20-stale-index-rejects-isolated-order",
-            message = "largest loss of an account")
     void gapTakesNoUnusedCollateralOfAnyNumberOfAccounts() {
-        assertThat(computeMaxLoss(4_097)).as("largest loss of an account").isEqualTo(EXPECTED_LOSS);
-    }
-
-    private long computeMaxLoss(int accountCount) {
         var parameters = new MarketParameters(1);
         driver.createTrader(SELLER_ID, convertToCash(AMPLE_CASH));
         driver.administerExchange(parameters.encodeCommand());
         driver.sendCommand(SELLER_ID, Commands.encodePriceReport(Map.of(1, 10_000L)));
-        List<Integer> accountIds = IntStream.range(3, accountCount + 3).boxed().toList();
+        List<Integer> accountIds =
+                IntStream.rangeClosed(3, MAX_ACCOUNT_COUNT + 4).boxed().toList();
         long cash = convertToCash(20_000);
         for (int accountId : accountIds) {
             driver.createTrader(accountId, cash);
@@ -60,19 +51,32 @@ final class CollateralReleaseBudgetTest {
         parameters.indexTimeoutMs = 1_000;
         driver.administerExchange(parameters.encodeCommand());
         driver.advanceTimeWithoutOutage(2_000);
-        accountIds.forEach(
-                accountId -> placeOrder(accountId, new OrderRequest(1, Side.BUY, 1, 6_000), OrderStatus.OPEN));
+        var bid = new OrderRequest(1, Side.BUY, 1, 6_000);
+        accountIds.subList(0, MAX_ACCOUNT_COUNT).forEach(accountId -> placeOrder(accountId, bid, OrderStatus.OPEN));
+        int refusedId = accountIds.get(MAX_ACCOUNT_COUNT);
+        ResultCode codeAtLimit =
+                driver.sendCommand(refusedId, bid.encodeCommand()).code();
+        // The limit applies neither to a closing order nor to an account that already counts.
+        placeOrder(refusedId, new OrderRequest(1, Side.SELL, 10, 10_100), OrderStatus.OPEN);
+        long orderId = placeOrder(accountIds.getFirst(), bid, OrderStatus.OPEN);
+        driver.sendCommand(accountIds.getFirst(), Commands.encodeCancel(orderId, ""));
+        // An account without an order no longer counts.
+        driver.sendCommand(accountIds.get(1), Commands.encodeMassCancel(1, SideFilter.BOTH));
+        placeOrder(accountIds.getLast(), bid, OrderStatus.OPEN);
 
         driver.sendCommand(SELLER_ID, Commands.encodePriceReport(Map.of(1, 7_000L)));
         driver.drainPendingWork();
-        return accountIds.stream()
+        long maxLoss = accountIds.stream()
                 .mapToLong(accountId -> cash - driver.queryAccount(accountId).equity())
                 .max()
                 .orElseThrow();
+        assertThat(maxLoss).as("largest loss of an account").isEqualTo(EXPECTED_LOSS);
+        assertThat(codeAtLimit).isEqualTo(ResultCode.LIMIT_EXCEEDED);
     }
 
-    private void placeOrder(int accountId, OrderRequest order, OrderStatus expectedStatus) {
-        assertThat(driver.sendCommand(accountId, order.encodeCommand()).status())
-                .isEqualTo(expectedStatus);
+    private long placeOrder(int accountId, OrderRequest order, OrderStatus expectedStatus) {
+        var result = driver.sendCommand(accountId, order.encodeCommand());
+        assertThat(result.status()).isEqualTo(expectedStatus);
+        return result.orderId();
     }
 }

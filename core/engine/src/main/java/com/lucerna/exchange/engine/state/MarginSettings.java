@@ -26,6 +26,8 @@ public final class MarginSettings {
     /** The isolated ids with a {@link MarginSettingRecord#COLLATERAL_PRIORITY}. The key is (market id, isolated id). */
     private final SortedIndex collateralIds;
 
+    private final Table collateralNodes;
+
     private final AccountState accounts;
     private final IdSet holderIds;
     private final HashIndex settingByKey;
@@ -37,7 +39,8 @@ public final class MarginSettings {
         table = new Table(store, MarginSettingRecord.LAYOUT, EngineLimits.MAX_MARGIN_SETTINGS);
         changedIds = new IdSet(store, "changed isolated ids", EngineLimits.MAX_ISOLATED_ID);
         deferredReleases = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS));
-        collateralIds = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS));
+        collateralNodes = SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS);
+        collateralIds = new SortedIndex(collateralNodes);
         holderIds = new IdSet(store, "holder ids", EngineLimits.MAX_ID);
         settingByKey = new HashIndex(store, "margin setting index", EngineLimits.MAX_MARGIN_SETTINGS);
         hashSeed = store.getHashSeed();
@@ -206,6 +209,11 @@ public final class MarginSettings {
         if (priority != 0) {
             collateralIds.addEntry(marketId, isolatedId, isolatedId);
         }
+    }
+
+    /** Returns the number of settings with a {@link MarginSettingRecord#COLLATERAL_PRIORITY}. */
+    public int getCollateralAccountCount() {
+        return collateralNodes.getRecordCount();
     }
 
     /** Returns the market's lowest isolated id with a {@link MarginSettingRecord#COLLATERAL_PRIORITY}, or 0. */

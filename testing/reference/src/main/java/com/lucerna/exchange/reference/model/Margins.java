@@ -25,7 +25,6 @@ final class Margins {
     private final ExchangeState state;
     private final EventWriter events;
     private final Ledger ledger;
-    private int collateralReleaseCount;
 
     Margins(ExchangeState state, EventWriter events, Ledger ledger) {
         this.state = state;
@@ -128,6 +127,17 @@ final class Margins {
     /** Runs the checks of an order that will have {@code lots} left at {@code priceTicks}, with the cash that its holder moves if they return true. */
     void runWithTopUp(Order order, long priceTicks, long lots, BooleanSupplier checks) {
         long amount = order.account.isIsolated() && !order.isReduceOnly ? computeTopUp(order, priceTicks, lots) : 0;
+        boolean addsCollateralAccount = order.account.isIsolated()
+                && !order.isReduceOnly
+                && order.canRest()
+                && needsCollateral(order.market)
+                && order.account.findSetting(order.market).orElseThrow().collateralPriority == 0;
+        boolean exceedsLimit = addsCollateralAccount
+                && state.marginSettings.stream()
+                                .filter(setting -> setting.collateralPriority != 0)
+                                .count()
+                        >= 4_096;
+        require(amount <= 0 || !exceedsLimit, ResultCode.LIMIT_EXCEEDED);
         order.account.cash += amount;
         boolean isUsed;
         try {
@@ -135,10 +145,8 @@ final class Margins {
         } finally {
             order.account.cash -= amount;
         }
-        if (order.account.isIsolated() && !order.isReduceOnly && order.canRest() && needsCollateral(order.market)) {
-            MarginSetting setting = order.account.findSetting(order.market).orElseThrow();
-            setting.collateralPriority =
-                    setting.collateralPriority == 0 ? order.market.sequence + 1 : setting.collateralPriority;
+        if (addsCollateralAccount && !exceedsLimit) {
+            order.account.findSetting(order.market).orElseThrow().collateralPriority = order.market.sequence + 1;
         }
         if (amount > 0 && isUsed) {
             MarginSetting setting = order.account.findSetting(order.market).orElseThrow();
@@ -186,8 +194,7 @@ final class Margins {
 
     void releaseCollateral(Market market) {
         for (MarginSetting setting : state.marginSettings) {
-            if (setting.market.id == market.id && setting.collateralPriority != 0 && collateralReleaseCount < 4_096) {
-                collateralReleaseCount++;
+            if (setting.market.id == market.id && setting.collateralPriority != 0) {
                 setting.collateralPriority = 0;
                 releaseCash(setting);
             }
@@ -195,7 +202,6 @@ final class Margins {
     }
 
     void releaseDueAccounts() {
-        collateralReleaseCount = 0;
         releaseChangedAccounts();
         findDueReleases().limit(256).forEach(this::releaseCash);
     }

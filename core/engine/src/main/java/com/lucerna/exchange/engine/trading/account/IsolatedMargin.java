@@ -26,7 +26,9 @@ import com.lucerna.exchange.protocol.sbe.MarketMode;
  */
 public final class IsolatedMargin {
     private static final int DEFERRED_RELEASES_PER_BATCH = 256;
-    private static final int COLLATERAL_RELEASES_PER_BATCH = 4_096;
+
+    /** Bounds the work of {@link #releaseCollateral}, which cannot continue in a later batch. */
+    private static final int MAX_COLLATERAL_ACCOUNTS = 4_096;
 
     private final ExchangeState state;
     private final AccountState accounts;
@@ -34,8 +36,6 @@ public final class IsolatedMargin {
     private final MarginCalculator margin;
     private final GainHold hold;
     private final Ledger ledger;
-
-    private int collateralReleaseCount;
 
     // The sums over the orders of one isolated account.
     private final long[] orderNotionals = new long[2];
@@ -118,9 +118,19 @@ public final class IsolatedMargin {
     /** Must follow the checks that an order which can rest has passed, and precede its execution. */
     public void recordAcceptedOrder(int isolatedId, Market market) {
         long setting = settings.getIsolatedSetting(isolatedId);
-        if (needsCollateral(market) && MarginSettingRecord.COLLATERAL_PRIORITY.get(setting) == 0) {
+        if (addsCollateralAccount(setting, market) && settings.getCollateralAccountCount() < MAX_COLLATERAL_ACCOUNTS) {
             settings.setCollateralPriority(setting, MarketRecord.SEQUENCE.get(market.record) + 1);
         }
+    }
+
+    /** Returns whether the next price could not release a top-up for a resting order, because too many other accounts have one. */
+    public boolean exceedsCollateralLimit(int isolatedId, Market market) {
+        return addsCollateralAccount(settings.getIsolatedSetting(isolatedId), market)
+                && settings.getCollateralAccountCount() >= MAX_COLLATERAL_ACCOUNTS;
+    }
+
+    private boolean addsCollateralAccount(long setting, Market market) {
+        return needsCollateral(market) && MarginSettingRecord.COLLATERAL_PRIORITY.get(setting) == 0;
     }
 
     /** Returns whether orders can trade in {@code market}, and each opening fill needs the position's whole notional. */
@@ -152,10 +162,7 @@ public final class IsolatedMargin {
 
     /** Must precede the price that ends a stale index, so that its gap cannot take the collateral of orders that have not filled. */
     public void releaseCollateral(Market market) {
-        for (int isolatedId;
-                collateralReleaseCount < COLLATERAL_RELEASES_PER_BATCH
-                        && (isolatedId = settings.findCollateralId(market.id)) != 0;
-                collateralReleaseCount++) {
+        for (int isolatedId; (isolatedId = settings.findCollateralId(market.id)) != 0; ) {
             settings.setCollateralPriority(settings.getIsolatedSetting(isolatedId), 0);
             releaseCash(isolatedId);
         }
@@ -163,7 +170,6 @@ public final class IsolatedMargin {
 
     /** Must follow the last event of each batch that can change an order or a position. */
     public void releaseDueAccounts() {
-        collateralReleaseCount = 0;
         releaseChangedAccounts();
         for (int count = 0, isolatedId;
                 count < DEFERRED_RELEASES_PER_BATCH && (isolatedId = findDueRelease()) != IdSet.NO_ID;

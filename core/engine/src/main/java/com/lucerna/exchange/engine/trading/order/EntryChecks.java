@@ -94,7 +94,10 @@ public final class EntryChecks {
                 request.replacedPriceTicks,
                 request.replacedLots,
                 request.replacedPriority);
-        ResultCode code = checkFunds(request, position, market);
+        boolean exceedsLimit = amount > 0
+                && OrderRecord.canRest(request.attributes)
+                && isolatedMargin.exceedsCollateralLimit(request.accountId, market);
+        ResultCode code = exceedsLimit ? ResultCode.LIMIT_EXCEEDED : checkFunds(request, position, market);
         // A fill-or-kill order keeps the top-up with which its dry run filled.
         boolean isUsed = amount > 0
                 && code == ResultCode.OK
