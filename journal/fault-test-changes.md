@@ -427,3 +427,5 @@ The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster 
 | --- | --- |
 | `RecordedRevocationTest` adds an earlier record and a revocation of an unknown key; `AdoptionRunbookTest` adds a backup, a restore and an empty trace | More cases, with the earlier assertions |
 | `RestoreTest` computes key ranges with `KeyRanges`; `MarginWaiverSearchTest` uses the renamed limit | The assertions are the same |
+
+`CollateralReleaseBudgetTest` expected the 4,097th account's order to rest. It now expects `LIMIT_EXCEEDED`, with the same gap and the same largest loss. Its two tests became one.
