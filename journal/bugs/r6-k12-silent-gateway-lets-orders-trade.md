@@ -1,6 +1,6 @@
 # r6-k12: orders trade for 5 s after their gateway loses power
 
-State: open. The reported case is fixed.
+State: fixed.
 
 **Found by** a model tester, on real processes. A taker filled an order with cancel-on-disconnect 3.5 s after its gateway had lost power.
 
@@ -13,7 +13,10 @@ The other orders stay, so a pause still ends no session. The silence counts towa
 
 **Cost.** A maker whose gateway only pauses loses the orders that takers reach after the grace period, and the feed shows those until then. Batches run on one thread during a silence.
 An expired lease cancels 750 ms earlier than before. Each connected session has one more index node, and the largest log entry is 46 bytes larger.
-A gateway that closes its order link because of its disk is not silent, and keeps the 5 s.
+
+**Later fixes.** A model tester read three gaps. A gateway that had closed its order link, for its disk or in a one-way partition, was never silent. And the input had the shortest of several silences, which hid a longer one if the grace period was over 750 ms.
+Now a shard without an order link sends its disconnects on its control link, one that does neither is silent, and the leader names only gateways whose grace period has ended.
+That costs the covered orders that takers reach behind a stalled disk after a change of leader, or at a gateway of an earlier release.
 
 **Tests.** `CancelOnDisconnectTest.ordersAreCancelledAGracePeriodAfterTheGatewayLosesPower` and `SilentGatewayScenarioTest` failed without the engine's part. The differential test draws the input.
-`CancelOnDisconnectTest.ordersAreCancelledAGracePeriodAfterADisconnectBehindAStalledDisk` is an expected failure for the stalled disk.
+`CancelOnDisconnectTest.ordersAreCancelledAGracePeriodAfterADisconnectBehindAStalledDisk` was an expected failure. `ordersDoNotTradeAfterAGatewayHasClosedItsLinkInAOneWayPartition` and `SilentGatewaysTest` cover the other two gaps.

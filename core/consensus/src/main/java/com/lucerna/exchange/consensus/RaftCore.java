@@ -321,11 +321,6 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
-    public long getRoundTripNs() {
-        return state.detector.getRoundTripNs();
-    }
-
-    @Override
     public long getTermStartIndex() {
         return state.isLeader() ? leader.getTermStartIndex() : Long.MAX_VALUE;
     }

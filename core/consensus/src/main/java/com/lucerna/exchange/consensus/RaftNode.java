@@ -90,9 +90,6 @@ public interface RaftNode {
     /** Takes the longest round trip to a peer, without queueing delays. */
     void setRoundTripNs(long roundTripNs);
 
-    /** Returns the last argument of {@link #setRoundTripNs}. */
-    long getRoundTripNs();
-
     /** Returns the index of the leader's TERM_START entry, or {@code Long.MAX_VALUE} if this node has appended none. */
     long getTermStartIndex();
 

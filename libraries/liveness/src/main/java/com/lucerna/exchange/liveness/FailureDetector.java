@@ -46,10 +46,6 @@ public final class FailureDetector {
         roundTripNs = newRoundTripNs;
     }
 
-    public long getRoundTripNs() {
-        return roundTripNs;
-    }
-
     public long getBaseTimeoutNs() {
         return computeBaseTimeoutNs(configuredNs, roundTripNs);
     }

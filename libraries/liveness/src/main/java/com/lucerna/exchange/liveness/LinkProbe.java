@@ -1,10 +1,17 @@
 package com.lucerna.exchange.liveness;
 
+import java.util.concurrent.TimeUnit;
+
 /** Times one link with probes that wait in the same queues as its data. A probe's id is the time at which it was sent. */
 public final class LinkProbe {
     /** The base round trip rises by at most this share of the elapsed time, so a queue does not pass for distance. */
     private static final int BASE_RISE_DIVISOR = 200;
 
+    private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private long windowStartNs;
+    private long windowMinNs;
+    private long previousWindowMinNs;
     private long lastProbeId;
     private boolean isWaiting;
     private long waitStartNs;
@@ -28,6 +35,12 @@ public final class LinkProbe {
         baseRoundTripNs = hasReply
                 ? Math.clamp(baseRoundTripNs + (probeId - answeredProbeId) / BASE_RISE_DIVISOR, 0, roundTripNs)
                 : roundTripNs;
+        if (!hasReply || nowNs - windowStartNs >= WINDOW_NS) {
+            previousWindowMinNs = windowMinNs;
+            windowMinNs = roundTripNs;
+            windowStartNs = nowNs;
+        }
+        windowMinNs = Math.min(windowMinNs, roundTripNs);
         hasReply = true;
         answeredProbeId = probeId;
         isWaiting = probeId != lastProbeId;
@@ -37,6 +50,11 @@ public final class LinkProbe {
     /** Returns the round trip without queueing delays, or 0 before the first reply. */
     public long getBaseRoundTripNs() {
         return baseRoundTripNs;
+    }
+
+    /** Returns the shortest round trip of the last 1 to 2 s, or 0 before that. It includes a queue that has lasted so long. */
+    public long getRecentRoundTripNs() {
+        return Math.min(windowMinNs, previousWindowMinNs);
     }
 
     /** Returns false until the first reply. The first release sends none. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
+import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -33,6 +34,7 @@ public final class Gateway {
     private final GatewaySettings settings;
     private final ClusterDirectory directory;
     private final WatermarkStore watermarkStore;
+    private final EpochClock wallClock;
     private final Metrics metrics;
     private final AccountBudgets budgets = new AccountBudgets();
     private List<FeedSource> relays = List.of();
@@ -54,7 +56,9 @@ public final class Gateway {
             GatewaySettings settings,
             ClusterDirectory directory,
             WatermarkStore watermarkStore,
+            EpochClock wallClock,
             Metrics metrics) {
+        this.wallClock = wallClock;
         this.gatewayIndex = gatewayIndex;
         this.clientAddress = clientAddress;
         this.masterSecrets = new AcceptedSecrets(masterSecrets);
@@ -67,6 +71,10 @@ public final class Gateway {
     /** Sets the number of shards, before any is created. The default is 1. */
     public void setShardCount(int shardCount) {
         roles = new ShardRoles(shardCount);
+    }
+
+    EpochClock getWallClock() {
+        return wallClock;
     }
 
     public ShardRoles getRoles() {

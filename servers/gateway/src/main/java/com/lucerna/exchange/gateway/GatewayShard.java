@@ -83,7 +83,8 @@ public final class GatewayShard implements Agent {
                 settings.holdTimeoutMs(),
                 settings.releaseBeforeSync(),
                 systemClock);
-        var linkContext = new OperatorLink.Context(shardId, gateway.getHistory().historyId(), network, clock, gate);
+        var linkContext = new OperatorLink.Context(
+                shardId, gateway.getHistory().historyId(), network, clock, gateway.getWallClock(), gate);
         var clusterListener = new ClusterListener();
         cluster = new ClusterLinks(linkContext, gateway.getDirectory(), clusterListener);
         queue = new InputQueue(settings);
@@ -273,6 +274,11 @@ public final class GatewayShard implements Agent {
         @Override
         public void onDisconnectRequest(OperatorLink leader, long requestId) {
             disconnects.sendReport(leader, requestId, clock.nanoTime());
+        }
+
+        @Override
+        public void onLeaderWithoutOrderLink(OperatorLink controlLink, boolean mayHaveLostReports) {
+            disconnects.sendOnControlLink(controlLink, mayHaveLostReports, clock.nanoTime());
         }
 
         @Override

@@ -127,7 +127,8 @@ final class OutcomeTracker {
         }
         reportedPosition = Math.max(reportedPosition, queue.getHeadPosition());
         while (reportedPosition < queue.getTailPosition()
-                && (isMajorityLost || nowNs - queue.getReceiveTimeNs(reportedPosition) >= holdTimeoutNs)) {
+                && (isMajorityLost
+                        || nowNs - queue.getReceiveTimeNs(reportedPosition) >= getTimeoutNs(reportedPosition))) {
             if (queue.getState(reportedPosition) == InputQueue.AWAITING_RESULTS) {
                 reportUnknown(reportedPosition);
             }
@@ -140,6 +141,13 @@ final class OutcomeTracker {
                 reportUnknown(entry);
             }
         }
+    }
+
+    /** A request that has not left this shard can still be refused, so it waits until the majority would count as lost. */
+    private long getTimeoutNs(long entry) {
+        return entry >= parts.sender().getNeverSentPosition() && parts.cluster().findLeader() == null
+                ? parts.cluster().raiseToDistance(holdTimeoutNs)
+                : holdTimeoutNs;
     }
 
     /** Lets the sessions that wait for results move to another gateway before their requests time out. */

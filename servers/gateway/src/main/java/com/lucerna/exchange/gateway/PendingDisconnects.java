@@ -24,6 +24,7 @@ final class PendingDisconnects {
     private final InputQueue queue;
     private final ArrayDeque<Disconnect> disconnects = new ArrayDeque<>();
     private final MessageListWriter list = new MessageListWriter();
+    private long unreportedEntry;
 
     PendingDisconnects(int shardId, InputQueue queue) {
         this.shardId = shardId;
@@ -42,9 +43,22 @@ final class PendingDisconnects {
     }
 
     void sendReport(OperatorLink leader, long requestId, long nowNs) {
+        sendDisconnects(leader, requestId, 0, nowNs);
+    }
+
+    /** Passes on the new disconnects while the order link is closed. An empty report shows the leader that none waits. */
+    void sendOnControlLink(OperatorLink controlLink, boolean mayHaveLostReports, long nowNs) {
+        sendDisconnects(controlLink, controlLink.getTerm(), mayHaveLostReports ? 0 : unreportedEntry, nowNs);
+        unreportedEntry = queue.getTailPosition();
+    }
+
+    private void sendDisconnects(OperatorLink leader, long requestId, long firstEntry, long nowNs) {
         removeConfirmed();
         beginList();
         for (Disconnect disconnect : disconnects) {
+            if (disconnect.entry() < firstEntry) {
+                continue;
+            }
             if (list.getLength() >= MAX_LIST_BYTES) {
                 sendList(leader, requestId, Flag.NO);
                 beginList();

@@ -51,9 +51,12 @@ final class SessionShares {
     @Nullable
     ClientConnection selectReplacedSession(int ownerId, byte scopes) {
         ClientConnection weaker = findWeakerSession(ownerId, scopes);
-        return weaker == null && sessionsByOwner.getItemCount(ownerId) > RESERVED_SESSIONS_PER_OWNER
-                ? selectSessionOf(ownerId)
-                : weaker;
+        if (weaker != null || sessionsByOwner.getItemCount(ownerId) <= RESERVED_SESSIONS_PER_OWNER) {
+            return weaker;
+        }
+        ClientConnection own = selectSessionOf(ownerId);
+        // A key that may not cancel orders must not cause their cancellation.
+        return own != null && own.cancelsOnDisconnect && !ScopesDecoder.trade(scopes) ? null : own;
     }
 
     /** Returns a session of the owner that has the most, or else one of {@code ownerId} that {@code scopes} can control. Neither can replace the new one in turn. */

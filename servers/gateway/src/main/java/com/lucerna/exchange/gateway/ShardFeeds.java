@@ -38,6 +38,7 @@ final class ShardFeeds {
                 context.historyId(),
                 new RelayNetwork(context.network(), gateway::deriveObserverKey),
                 context.clock(),
+                context.wallClock(),
                 context.gate());
         long maxSinkQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_SINK_QUEUE_BYTES);
         var options = new Feeds.Options(

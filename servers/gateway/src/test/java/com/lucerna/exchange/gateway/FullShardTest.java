@@ -82,6 +82,27 @@ class FullShardTest {
     }
 
     @Test
+    void aReadOnlyKeyReplacesNoConnectionWithCancelOnDisconnect() {
+        fixture.accountId = MAKER_ID;
+        while (clients.size() < MAX_CONNECTIONS) {
+            var armed = new TestClient(fixture);
+            armed.cancelOnDisconnect = Flag.YES;
+            armed.send(armed.encodeLogin(ShardFixture.KEY, clients.size()));
+            fixture.leader.takeReceived();
+            clients.add(armed);
+            fixture.acceptLogin(armed, clients.size(), 0);
+        }
+        assertThat(takeReceived(clients)).containsOnly("login ACCEPTED");
+        fixture.hasTradeScope = false;
+
+        TestClient client = sendLogin();
+        fixture.acceptLogin(client, NEW_SESSION_ID, 0);
+
+        assertThat(client.takeReceived()).containsExactly("login ACCEPTED");
+        assertThat(takeReceived(clients)).isEmpty();
+    }
+
+    @Test
     void aManagingKeyReplacesAConnectionOfItsOwnersProgram() {
         addConnections(MAKER_ID, MAX_CONNECTIONS);
         fixture.hasManageScope = true;

@@ -110,6 +110,18 @@ class OutcomeTest {
     }
 
     @Test
+    void refusesHeldRequestsWhenTheMajorityIsLostBetweenDistantSites() {
+        fixture.operators.forEach(operator -> operator.roundTripNs = 150_000_000);
+        fixture.advance(200);
+        fixture.setRole(fixture.leader, OperatorRole.FOLLOWER);
+        client.sendRequests(11, ORDER);
+
+        fixture.advance(1_300);
+
+        assertThat(client.takeReceived()).containsExactly("refused 11 NO_MAJORITY retry=100");
+    }
+
+    @Test
     void doesNotMistakeItsOwnPauseForALostMajority() {
         fixture.pauseShard(2_000);
         client.link.deliver(TestMessages.encodeRequests(11, 10, ORDER));

@@ -47,6 +47,7 @@ final class ShardFixture {
     int ownerId;
     int requestsPerSecond = 1_000_000;
     boolean hasReadScope = true;
+    boolean hasTradeScope = true;
     boolean hasRiskScope;
     boolean hasManageScope;
     private long nowMs = -1_234_567;
@@ -91,6 +92,7 @@ final class ShardFixture {
                 settings,
                 () -> clusters,
                 store,
+                () -> 0,
                 new Metrics());
         gateway.setRelays(relays);
         gateway.setHistory(history);
@@ -167,7 +169,7 @@ final class ShardFixture {
                         .read(hasReadScope)
                         .risk(hasRiskScope)
                         .manage(hasManageScope)
-                        .trade(true)));
+                        .trade(hasTradeScope)));
         runUntilIdle();
     }
 

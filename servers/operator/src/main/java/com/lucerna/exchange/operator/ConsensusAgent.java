@@ -59,7 +59,11 @@ final class ConsensusAgent implements Agent {
         }
 
         workCount += parts.standbys.serveStandbys(
-                nowNs, parts.raft.isRecovered(), parts.raft.getRole() == RaftRole.LEADER, isHandoffUnderWay());
+                nowNs,
+                parts.raft.isRecovered(),
+                parts.raft.getRole() == RaftRole.LEADER,
+                parts.sequencer.isAccepting(),
+                isHandoffUnderWay());
         if (nowNs - nextLinkCheckNs >= 0) {
             runTimers(nowNs);
             workCount++;
@@ -117,6 +121,7 @@ final class ConsensusAgent implements Agent {
                 parts.standbyHealth.hasLeaderDefect(nowNs),
                 parts.replica.getSubmittedState().getPhase().isPending(),
                 nowNs);
+        parts.appender.setRoundTripNs(parts.health.getHandoffRoundTripNs());
         parts.peerProtocol.sendStatusIfDue(nowNs);
         parts.commitSender.sendCommitIfDue(nowNs);
         if (parts.importer != null) {

@@ -28,17 +28,16 @@ final class ExecutionMonitor {
 
     /** A leader's wait counts only while a follower is ahead, because an input that stalls every engine is no reason for a transfer. */
     void sampleProgress(long nowNs) {
-        int successorId = verifier.findAdvancedFollower();
-        boolean isBehind = raft.getRole() == RaftRole.LEADER
-                ? successorId != RaftNode.NO_NODE
-                : raft.getCommitIndex() > progress.getHashedIndex();
+        boolean isFollowerAhead = verifier.isFollowerAhead();
+        boolean isBehind =
+                raft.getRole() == RaftRole.LEADER ? isFollowerAhead : raft.getCommitIndex() > progress.getHashedIndex();
         stallNs = isBehind && hashedIndex == progress.getHashedIndex()
                 ? stallNs + Math.clamp(nowNs - lastSampleNs, 0, MAX_SAMPLE_INTERVAL_NS)
                 : 0;
         hashedIndex = progress.getHashedIndex();
         lastSampleNs = nowNs;
-        if (isStalled() && successorId != RaftNode.NO_NODE) {
-            raft.transferLeadership(successorId, "had a stalled engine", RaftNode.DEFAULT_CATCH_UP_TIMEOUTS);
+        if (isStalled() && isFollowerAhead) {
+            raft.transferLeadership(RaftNode.NO_NODE, "had a stalled engine", RaftNode.DEFAULT_CATCH_UP_TIMEOUTS);
         }
     }
 

@@ -46,6 +46,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     private long maxPeerMembershipVersion;
     private long lastStatusNs;
     private boolean hasSentSteadyTime;
+    private int sentShardCount;
 
     PeerProtocol(OperatorSpec spec, ConsensusParts parts) {
         this.spec = spec;
@@ -60,13 +61,17 @@ final class PeerProtocol implements OperatorLink.Handler {
     void sendStatusIfDue(long nowNs) {
         // A new steady time goes out with the first batch, so that it outlives this leader.
         boolean hasSteadyTime = parts.logClock.hasSteadyTime();
+        // The leader must not take the loss of a gateway for a fault of its own links.
+        int stableShardCount = parts.gateways.getStableCount();
         if (hasSteadyTime == hasSentSteadyTime
+                && stableShardCount >= sentShardCount
                 && lastStatusNs != 0
                 && nowNs - lastStatusNs < ServingStatus.INTERVAL_NS) {
             return;
         }
         lastStatusNs = nowNs;
         hasSentSteadyTime = hasSteadyTime;
+        sentShardCount = stableShardCount;
         for (int peerId = 0; peerId < spec.getOperatorCount(); peerId++) {
             sendPeerStatus(peerId);
         }

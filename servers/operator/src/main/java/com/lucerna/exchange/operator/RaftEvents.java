@@ -5,6 +5,7 @@ import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.sequencer.WitnessSet;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.ExclusionRecord;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,8 +58,13 @@ final class RaftEvents implements RaftListener {
     @Override
     public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds, long term, int nodeMask) {
         WitnessSet witnessSet = parts.orderPort.getWitnessSet();
+        ExclusionRecord record = witnessSet.findLatestRecord();
+        // An inherited record has no order with the imported states, but a standby has no result that a readmission
+        // could have exposed.
+        boolean isStandby = parts.importer != null && parts.importer.isSourceActive();
         return witnessSet.listMissingShards(
-                answeredIds, parts.readmissions.listExcludedGateways(term, witnessSet.findLatestRecord(), nodeMask));
+                answeredIds,
+                isStandby ? record.gatewayIndexes() : parts.readmissions.listExcludedGateways(term, record, nodeMask));
     }
 
     @Override

@@ -130,6 +130,7 @@ final class TradingEngine implements Engine {
         times.latestMs = RuleClocks.getLatestMs(state.global);
         times.steadyMs = RuleClocks.getSteadyMs(state.global);
         times.requestMs = RuleClocks.getRequestMs(state.global);
+        times.disconnectGraceMs = GlobalRecord.DISCONNECT_GRACE_MS.get(state.global);
     }
 
     @Override

@@ -21,11 +21,18 @@ final class LeaderLiveness implements OperatorLink.Handler {
 
     private final NanoClock clock;
     private final FailureDetector detector;
+    private final ClusterLinks.Listener listener;
     private @Nullable OperatorLink controlLink;
+    private @Nullable OperatorLink leaderLink;
+
+    /** The term in which the leader has accepted every report of disconnects on this connection, or 0. */
+    private long reportedTerm;
+
     private long lastContactNs;
     private long earliestConnectNs;
 
-    LeaderLiveness(NanoClock clock) {
+    LeaderLiveness(NanoClock clock, ClusterLinks.Listener listener) {
+        this.listener = listener;
         this.clock = clock;
         lastContactNs = clock.nanoTime();
         earliestConnectNs = lastContactNs;
@@ -42,6 +49,7 @@ final class LeaderLiveness implements OperatorLink.Handler {
             }
         }
         controlLink = orderLink.createControlLink(this);
+        leaderLink = orderLink;
     }
 
     void pollTimers(long nowNs) {
@@ -76,12 +84,20 @@ final class LeaderLiveness implements OperatorLink.Handler {
     }
 
     @Override
-    public void onOpen(OperatorLink source) {}
+    public void onOpen(OperatorLink source) {
+        reportedTerm = 0;
+    }
 
     @Override
     public void onMessage(OperatorLink source, int templateId, DirectBuffer buffer, int offset) {
         if (source.isElected() || source.getRole() == OperatorRole.LEADER) {
             recordContact();
+        }
+        if (source.acceptsControlDisconnects() && leaderLink != null && !leaderLink.isOpen()) {
+            listener.onLeaderWithoutOrderLink(source, reportedTerm != source.getTerm());
+            reportedTerm = source.getTerm();
+        } else {
+            reportedTerm = 0;
         }
     }
 

@@ -26,6 +26,7 @@ import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class OperatorLink {
 
     private static final int TIMED_DISCONNECT_RULES_VERSION = 4;
     private static final int ABSENCE_RULES_VERSION = 5;
+    private static final int CONTROL_DISCONNECT_RULES_VERSION = 6;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorLink.class);
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
@@ -66,7 +68,8 @@ public final class OperatorLink {
     }
 
     /** What all links of one shard share. */
-    public record Context(int shardId, long historyId, Network network, NanoClock clock, ReleaseGate gate) {
+    public record Context(
+            int shardId, long historyId, Network network, NanoClock clock, EpochClock wallClock, ReleaseGate gate) {
         /** Returns a number that differs by one between neighboring shards and between neighboring gateways. */
         public int getSpreadIndex() {
             return shardId / Limits.MAX_SHARDS_PER_GATEWAY + shardId % Limits.MAX_SHARDS_PER_GATEWAY;
@@ -266,6 +269,10 @@ public final class OperatorLink {
         return rulesVersion >= ABSENCE_RULES_VERSION;
     }
 
+    boolean acceptsControlDisconnects() {
+        return rulesVersion >= CONTROL_DISCONNECT_RULES_VERSION;
+    }
+
     public long getVerifiedPosition() {
         return verifiedPosition;
     }
@@ -325,7 +332,8 @@ public final class OperatorLink {
             send(context.gate()
                     .encodeDiskState(begin(probeEncoder), verifiedPosition)
                     .probeId(status.probeId())
-                    .unusableMask(unusableMask));
+                    .unusableMask(unusableMask)
+                    .wallTimeMs(context.wallClock().time()));
             flush();
         }
         reconnectDelayNs = MIN_RECONNECT_DELAY_NS;

@@ -41,6 +41,7 @@ import java.util.ServiceLoader;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
+import org.agrona.concurrent.SystemEpochClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +111,14 @@ final class GatewayServer implements AutoCloseable {
                 DeploymentManifest.VERSION_HELP,
                 () -> directory.getManifest().getVersion());
         var gateway = new Gateway(
-                gatewayIndex, config.resolveAddress(), masterSecrets, settings, directory, watermarkStore, metrics);
+                gatewayIndex,
+                config.resolveAddress(),
+                masterSecrets,
+                settings,
+                directory,
+                watermarkStore,
+                SystemEpochClock.INSTANCE,
+                metrics);
         startPeriodicTask(
                 "gateway-secrets",
                 () -> gateway.getMasterSecrets().refreshSecrets(deployment, nodeName),

@@ -294,7 +294,7 @@ public final class HandoffCoordinator implements EpochEnder {
     private long raiseToDistance(long limitMs) {
         StandbyProgress report =
                 standbys.findReadyReport(replica.getSubmittedState().getPlan());
-        long roundTripNs = Math.max(raft.getRoundTripNs(), report == null ? 0 : report.roundTripNs);
+        long roundTripNs = Math.max(appender.getRoundTripNs(), report == null ? 0 : report.roundTripNs);
         return Math.max(limitMs, TimeUnit.NANOSECONDS.toMillis(MAX_LAG_ROUND_TRIPS * roundTripNs));
     }
 

@@ -44,6 +44,7 @@ public final class LogImporter implements OperatorLink.Handler {
     private static final long MIN_BACKLOG_MS = 1000;
 
     private static final int FIRST_ARCHIVE_SCHEMA_VERSION = 2;
+    private static final long SOURCE_STATUS_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final class Source {
         final OperatorLink connection;
@@ -118,6 +119,7 @@ public final class LogImporter implements OperatorLink.Handler {
     /** The source that was asked or has answered last. */
     private @Nullable Source currentSource;
 
+    private long sourceActiveUntilNs;
     private long lastProgressNs;
     private long lastFullReachNs;
     private long sourceTimeMs;
@@ -168,6 +170,12 @@ public final class LogImporter implements OperatorLink.Handler {
                 id -> sources[id].isLeader || getKnownLagMs() < MIN_BACKLOG_MS ? 0 : sources[id].verifiedPosition,
                 spec.settings().importWindowBytes(),
                 clock.nanoTime());
+        sourceActiveUntilNs = clock.nanoTime();
+    }
+
+    /** Returns whether blue has just shown that it takes inputs, and so that this cluster has never released a result. */
+    public boolean isSourceActive() {
+        return clock.nanoTime() - sourceActiveUntilNs < 0;
     }
 
     /** Dials blue until this cluster has a registered checkpoint, which also tells blue that it is no longer needed. */
@@ -391,6 +399,9 @@ public final class LogImporter implements OperatorLink.Handler {
                 SourceStatusDecoder status = frame.decode(statusDecoder);
                 source.verifiedPosition = status.verifiedPosition();
                 source.isLeader = status.isLeader() == Flag.YES;
+                if (status.isAccepting() == Flag.YES) {
+                    sourceActiveUntilNs = clock.nanoTime() + SOURCE_STATUS_LIFETIME_NS;
+                }
                 if (source.isLeader) {
                     reporter.setSourceShardCount(status.reachedShardCount());
                     health.recordSourceTime(status.clusterTimeMs(), status.verifiedTimeMs());

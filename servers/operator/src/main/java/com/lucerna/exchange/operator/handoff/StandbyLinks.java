@@ -103,7 +103,8 @@ public final class StandbyLinks extends FrameListener {
     }
 
     /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
-    public int serveStandbys(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
+    public int serveStandbys(
+            long nowNs, boolean isRecovered, boolean isLeader, boolean isAccepting, boolean isHandoffUnderWay) {
         ClusterState state = replica.getSubmittedState();
         if (replica.getBaseEpoch() != sampledBaseEpoch) {
             sampledBaseEpoch = replica.getBaseEpoch();
@@ -135,6 +136,7 @@ public final class StandbyLinks extends FrameListener {
                         .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
                         .clusterTimeMs(logClock.getClusterTimeMs())
                         .isLeader(FrameWriter.toFlag(isLeader))
+                        .isAccepting(FrameWriter.toFlag(isAccepting))
                         .reachedShardCount(gateways.getStableCount())
                         .noticeTerm(noticeTerm)
                         .noticeIndex(noticeIndex);

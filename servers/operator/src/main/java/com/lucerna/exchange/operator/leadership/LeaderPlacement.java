@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param stableShardCount the leader's reached shards, without those that its peers would not report yet
  */
 record LeaderPlacement(long timeoutNs, long roundTripNs, boolean isLoadSurging, int stableShardCount) {
+    private static final double MAX_EVIDENCE_STEP = 2.0 / 3;
     private static final Comparator<NodeHealth> BEST_FIRST = Comparator.comparingInt(NodeHealth::reachedShardCount)
             .thenComparingLong(NodeHealth::priority)
             .reversed()
@@ -62,12 +63,14 @@ record LeaderPlacement(long timeoutNs, long roundTripNs, boolean isLoadSurging, 
 
     /**
      * The hysteresis: returns the evidence after a sample. It rises to 1 within a choice's {@code requiredNs}, and falls while
-     * there is no choice. One long pause counts as one timeout, because it says little about the time after it.
+     * there is no choice. One long pause counts as one timeout, and never suffices, because it says little about the time after it.
      */
     double addEvidence(double evidence, @Nullable Choice choice, long elapsedNs) {
         double change = choice == null
                 ? -elapsedNs / (7.0 * timeoutNs)
-                : (double) Math.min(elapsedNs, timeoutNs) / Math.max(1, choice.requiredNs);
+                : choice.requiredNs == 0
+                        ? 1
+                        : Math.min(MAX_EVIDENCE_STEP, (double) Math.min(elapsedNs, timeoutNs) / choice.requiredNs);
         return Math.clamp(evidence + change, 0, 1);
     }
 
@@ -116,20 +119,25 @@ record LeaderPlacement(long timeoutNs, long roundTripNs, boolean isLoadSurging, 
         return isLoadSurging ? 2 * timeoutNs : 0;
     }
 
+    /** If the peer is slow too, or was as the leader, the leader's fault is probably a stall that the peer has as well. */
+    private long computeSharedStallNs(NodeHealth peer, long toleratedDelayNs) {
+        return 16 * Math.max(0, peer.getExpectedDelayNs() - toleratedDelayNs - 2 * roundTripNs);
+    }
+
     private long getRequiredNs(Criterion criterion, NodeHealth peer, NodeHealth leader) {
-        // If the peer is slow too, or was as the leader, the leader's fault is probably a stall that the peer has as
-        // well.
-        long sharedStallNs = 16 * Math.max(0, peer.getExpectedDelayNs() - timeoutNs / 4 - 2 * roundTripNs);
+        long sharedStallNs = computeSharedStallNs(peer, timeoutNs / 4);
         // The operators' reports of a fault that they share are up to two status intervals apart.
         long reportSpreadNs = 2 * ServingStatus.INTERVAL_NS + timeoutNs / 2;
+        // A peer reports a lost shard at once, so only the probes are a status interval apart.
+        long reachSpreadNs = reportSpreadNs - ServingStatus.INTERVAL_NS;
         long excessNs = leader.serviceDelayNs() - getSurgeNs() - 2 * peer.getExpectedDelayNs();
         return switch (criterion) {
             case LOG_SPACE -> 0;
             case STANDBY_DEFECT -> 2 * reportSpreadNs;
             // A few silent connections may each be waiting for a retransmission.
             case REACH ->
-                reportSpreadNs
-                        + sharedStallNs
+                reachSpreadNs
+                        + computeSharedStallNs(peer, timeoutNs * 3 / 4)
                         + (2 * leader.reachedShardCount() > peer.reachedShardCount() ? 2 * timeoutNs : 0);
             // The transfer itself waits in the leader's queues, so it must start sooner the longer they are.
             case DELAY -> sharedStallNs + Math.clamp(7 * timeoutNs - 4 * excessNs, reportSpreadNs, 7 * timeoutNs);

@@ -28,6 +28,9 @@ public final class NodeHealthMonitor {
     private static final long MAX_REGISTRY_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
     private static final long REQUEST_LIFETIME_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Up to this round trip a handoff pauses for well under 1 s, so a lasting queue may pass for distance. */
+    private static final long MAX_RECENT_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(125);
+
     private final OperatorSpec spec;
     private final RaftNode raft;
     private final GatewayReachability gateways;
@@ -244,6 +247,16 @@ public final class NodeHealthMonitor {
             shardCount = Math.max(shardCount, peer.reachedShardCount());
         }
         return shardCount;
+    }
+
+    /** Returns the longest round trip to a peer. Unlike that for the election timeout, it follows a longer route within 2 s. */
+    public long getHandoffRoundTripNs() {
+        long roundTripNs = 0;
+        for (LinkProbe probe : probes) {
+            long recentNs = Math.min(probe.getRecentRoundTripNs(), MAX_RECENT_ROUND_TRIP_NS);
+            roundTripNs = Math.max(roundTripNs, Math.max(probe.getBaseRoundTripNs(), recentNs));
+        }
+        return roundTripNs;
     }
 
     public long getServiceDelayNs() {

@@ -64,6 +64,8 @@ public final class StateRestorer {
     private boolean isAwaitingLaterSnapshot;
     private boolean isAwaitingLog;
     private long logWaitDeadlineNs;
+    private long lastLoadNs;
+    private boolean isSnapshotMissing;
     private long retryDeadlineNs;
     private long outvotedBaseEpoch = -1;
     private int divergenceCount;
@@ -116,6 +118,10 @@ public final class StateRestorer {
             isAwaitingLaterSnapshot = false;
             requestRestore(0, "no later snapshot appeared");
         }
+        if (restore == null || restore.isDone() || snapshots.getStatus().loadingPosition() > 0) {
+            lastLoadNs = nowNs;
+        }
+        isSnapshotMissing = nowNs - lastLoadNs >= BACKFILL_DELAY_NS;
         long minIndex = Math.max(findReplayBase(nowNs), raft.getRequiredSnapshotIndex());
         long reachableIndex =
                 replica.isLoaded() ? Math.min(progress.getSubmittedIndex(), raft.getCommitIndex()) : requestedIndex;
@@ -203,6 +209,11 @@ public final class StateRestorer {
     /** Returns whether a loaded snapshot waits because it would replace entries that no archive has. */
     public boolean isAwaitingLog() {
         return isAwaitingLog;
+    }
+
+    /** Returns whether no server has offered a snapshot that this operator can continue. Only a leader may be able to end that. */
+    boolean isSnapshotMissing() {
+        return isSnapshotMissing;
     }
 
     /** Returns the snapshot of {@link #isAwaitingLog}, or null. */

@@ -28,6 +28,7 @@ final class WitnessSetScanner {
     private @Nullable LogReader reader;
     private long scannedTerm;
     private long scannedIndex = -1;
+    private boolean isScanWithoutState;
 
     WitnessSetScanner(RaftLog log, Replica replica, StateRestorer restorer) {
         this.restorer = restorer;
@@ -37,7 +38,12 @@ final class WitnessSetScanner {
 
     /** Reads further entries, and returns their count. */
     int scanEntries() {
-        long submittedIndex = replica.getProgress().getSubmittedIndex();
+        if (isScanWithoutState != restorer.isSnapshotMissing()) {
+            isScanWithoutState = !isScanWithoutState;
+            scannedIndex = -1;
+        }
+        long submittedIndex =
+                isScanWithoutState ? log.getBaseIndex() : replica.getProgress().getSubmittedIndex();
         RestoredEpoch snapshot = findSupersedingSnapshot();
         if (snapshot != null) {
             scannedIndex = -1;
@@ -48,15 +54,19 @@ final class WitnessSetScanner {
                     snapshot.cluster().copyState().getExcludedGateways()));
             return 0;
         }
-        if (!replica.isLoaded() || submittedIndex < log.getBaseIndex() || submittedIndex > log.getLastIndex()) {
+        if ((!replica.isLoaded() && !isScanWithoutState)
+                || submittedIndex < log.getBaseIndex()
+                || submittedIndex > log.getLastIndex()) {
             return 0;
         }
         if (scannedIndex < submittedIndex || !isScanValid()) {
             scannedIndex = submittedIndex;
             scannedTerm = log.getTerm(submittedIndex);
             loggedSets.clear();
-            loggedSets.add(new LoggedSet(
-                    scannedTerm, scannedIndex, replica.getSubmittedState().getExcludedGateways()));
+            if (!isScanWithoutState) {
+                loggedSets.add(new LoggedSet(
+                        scannedTerm, scannedIndex, replica.getSubmittedState().getExcludedGateways()));
+            }
         }
         if (reader == null) {
             reader = log.openReader();

@@ -42,6 +42,7 @@ public final class LogAppender {
     private long outstandingBytes;
     private long doneBytes;
     private long lastProgressNs;
+    private long roundTripNs;
     private long lastDoneAppendNs;
 
     public LogAppender(OperatorSpec spec, RaftNode raft, Replica replica, Metrics metrics) {
@@ -165,8 +166,12 @@ public final class LogAppender {
         return nowNs - lastProgressNs;
     }
 
-    /** Returns the longest round trip to a peer, without queueing delays. */
+    public void setRoundTripNs(long newRoundTripNs) {
+        roundTripNs = newRoundTripNs;
+    }
+
+    /** Returns the longest round trip to a peer, for the limits of a handoff. */
     public long getRoundTripNs() {
-        return raft.getRoundTripNs();
+        return roundTripNs;
     }
 }

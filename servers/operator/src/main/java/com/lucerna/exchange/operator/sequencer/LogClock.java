@@ -38,6 +38,7 @@ public final class LogClock {
     private final NanoClock monotonicClock;
     private final long startMonotonicMs;
     private final MedianClock medianClock;
+    private final GatewayClocks gatewayClocks;
     private final StepFilter ownSteps;
     private final StepFilter medianSteps;
     private final SharedClock confirmedClock = new SharedClock();
@@ -56,7 +57,7 @@ public final class LogClock {
 
     private long slewMonotonicMs;
 
-    /** Whether the two middle clocks of an even count disagree, and neither the log nor an established time vouches for the earlier one. */
+    /** Whether the two middle clocks of an even count disagree, and neither the log, an established time nor the gateways vouch for the earlier one. */
     private boolean isMedianDisputed;
 
     private boolean isDisputeLogged = true;
@@ -75,6 +76,7 @@ public final class LogClock {
         this.wallClock = wallClock;
         this.monotonicClock = monotonicClock;
         medianClock = new MedianClock(operatorCount);
+        gatewayClocks = new GatewayClocks(monotonicClock);
         sampleMonotonicTimesMs = new long[operatorCount];
         Arrays.fill(sampleMonotonicTimesMs, Long.MIN_VALUE);
         startMonotonicMs = getMonotonicMs();
@@ -134,6 +136,10 @@ public final class LogClock {
         return confirmedMs;
     }
 
+    GatewayClocks getGatewayClocks() {
+        return gatewayClocks;
+    }
+
     public boolean hasSteadyTime() {
         return steadyClock.isSet();
     }
@@ -179,7 +185,8 @@ public final class LogClock {
         isMedianDisputed = isDisputeLogged
                 && !isEstablished
                 && upperMedianMs - steppedMs > MAX_SKEW_MS
-                && (isMedianDisputed || Math.abs(confirmedMs - previousTimeMs) > MAX_ENTRY_INTERVAL_MS);
+                && (isMedianDisputed || Math.abs(confirmedMs - previousTimeMs) > MAX_ENTRY_INTERVAL_MS)
+                && !gatewayClocks.confirmsTime(steppedMs, monotonicMs);
         slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs));
         slewMonotonicMs = monotonicMs;
         long timeMs = Math.max(confirmedMs, slewedTime / PERCENT);

@@ -446,7 +446,16 @@ public final class OrderPort extends FrameListener {
         sendStatusWithProbe(shard);
     }
 
-    private static void handleControlFrame(Shard shard, Frame frame) {
+    private void handleControlFrame(Shard shard, Frame frame) {
+        if (frame.getTemplateId() == DisconnectReportDecoder.TEMPLATE_ID) {
+            DisconnectReportDecoder report = frame.decode(new DisconnectReportDecoder());
+            int length = frame.getDataLength(Integer.BYTES);
+            if (validator.checkInputs(shard.id, frame.getBuffer(), frame.getDataOffset(Integer.BYTES), length)) {
+                sequencer.offerInputs(report.requestId(), convertDisconnectTimes(frame), 0, length);
+            }
+            shard.lease.recordDisconnectReport();
+            return;
+        }
         if (frame.getTemplateId() != ProbeReplyDecoder.TEMPLATE_ID) {
             throw frame.createUnexpectedError();
         }
@@ -500,6 +509,9 @@ public final class OrderPort extends FrameListener {
                 reach.recordReply(frame.decode(probeDecoder).probeId(), probeDecoder.unusableMask());
                 shard.lease.recordProbeReply(probeDecoder.probeId(), probeDecoder.isDiskStalled() == Flag.YES);
                 shard.isDiskUnproven = probeDecoder.isDiskUnproven() == Flag.YES;
+                sequencer
+                        .getGatewayClocks()
+                        .recordTime(shard.getGatewayIndex(), probeDecoder.wallTimeMs(), probeDecoder.probeId());
             }
             case ShardHelloDecoder.TEMPLATE_ID -> {}
             default -> throw frame.createUnexpectedError();

@@ -53,6 +53,7 @@ public final class Sequencer {
     private final ExecutionProgress progress;
     private final LogAppender appender;
     private final BatchClock clock;
+    private final GatewayClocks gatewayClocks;
     private final EpochEnder epochEnder;
     private final RegistryFeed registry;
     private final ClusterLogSpace logSpace;
@@ -68,7 +69,7 @@ public final class Sequencer {
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
     private final MessageListWriter clockInput = new MessageListWriter();
     private final OutageInputEncoder outageEncoder = new OutageInputEncoder();
-    private final SilentGateways silentGateways = new SilentGateways();
+    private final SilentGateways silentGateways;
     private final MemoryPressureInputEncoder pressureEncoder = new MemoryPressureInputEncoder();
     private long outageMs;
     private boolean isBatchRequested;
@@ -93,6 +94,8 @@ public final class Sequencer {
         this.appender = appender;
         this.clock = new BatchClock(clock, hasher.getEngineStatus().getTimes(), replica::isLastBatchImported);
         this.epochEnder = epochEnder;
+        gatewayClocks = clock.getGatewayClocks();
+        silentGateways = new SilentGateways(hasher.getEngineStatus().getTimes());
         this.registry = registry;
         this.logSpace = logSpace;
         memory = new StateMemory(() -> hasher.getEngineStatus().getMemoryBytes(), settings.maxStateBytes());
@@ -182,6 +185,10 @@ public final class Sequencer {
     /** Sets for how long no client has been able to send a request, or 0 if one can. The following batches record it. */
     void setOutageMs(long durationMs) {
         outageMs = durationMs;
+    }
+
+    GatewayClocks getGatewayClocks() {
+        return gatewayClocks;
     }
 
     SilentGateways getSilentGateways() {

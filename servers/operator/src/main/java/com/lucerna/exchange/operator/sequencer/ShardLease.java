@@ -25,7 +25,7 @@ final class ShardLease {
 
     private final long durationNs;
     private boolean isExpired;
-    private boolean isSilent;
+
     private boolean isAnswering;
     private long answeredProbeNs;
     private boolean isOrderLinkClosed;
@@ -35,6 +35,9 @@ final class ShardLease {
     // The lease time since the last frame, and since the close of an answering order link.
     private long sinceRenewalNs;
     private long sinceCloseNs;
+
+    /** The lease time since the shard could last pass on a disconnect, on either link. */
+    private long sinceReportNs;
 
     ShardLease(long durationMs) {
         durationNs = MILLISECONDS.toNanos(durationMs);
@@ -66,11 +69,16 @@ final class ShardLease {
         answeredProbeNs = probeId;
     }
 
+    /** Records that the shard passes on its clients' disconnects without an order link. That does not renew the lease. */
+    void recordDisconnectReport() {
+        sinceReportNs = 0;
+    }
+
     /** Applies one periodic check. The log has advanced for {@code elapsedNs} since the previous one. */
     void advanceTime(boolean isHeard, long elapsedNs, long nowNs) {
         sinceRenewalNs = isHeard ? 0 : sinceRenewalNs + elapsedNs;
         isExpired &= !isHeard;
-        isSilent = !isHeard && (isSilent || (!isOrderLinkClosed && sinceRenewalNs >= RECONNECT_TIMEOUT_NS));
+        sinceReportNs = isHeard ? 0 : sinceReportNs + elapsedNs;
         sinceCloseNs += elapsedNs;
         if (isOrderLinkClosed && isAnswering) {
             isAnswering = false;
@@ -88,6 +96,7 @@ final class ShardLease {
         isExpired = false;
         sinceRenewalNs = Math.min(sinceRenewalNs, durationNs - MIN_INHERITED_NS);
         sinceCloseNs = 0;
+        sinceReportNs = Math.min(sinceReportNs, sinceRenewalNs);
     }
 
     /** Returns true once for each expiry, which the caller must log. */
@@ -102,9 +111,9 @@ final class ShardLease {
         return isExpired;
     }
 
-    /** Returns the lease time since the last frame if the shard has left its link open and unused for 750 ms, and otherwise 0. */
+    /** Returns the lease time since the last frame if the shard has been unable to report a disconnect for 750 ms, and otherwise 0. */
     long getSilenceMs() {
-        return isSilent ? NANOSECONDS.toMillis(sinceRenewalNs) : 0;
+        return sinceReportNs >= RECONNECT_TIMEOUT_NS ? NANOSECONDS.toMillis(sinceReportNs) : 0;
     }
 
     /** Returns the lease time since the shard's exit closed its clients' connections, or 0 if it is only silent. */

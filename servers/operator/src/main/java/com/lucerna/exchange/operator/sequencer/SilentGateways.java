@@ -1,16 +1,22 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.engine.EngineTimes;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputEncoder;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** The gateways whose shards are all silent, and hold at least one lease. Their clients may be gone, so each batch names them. */
+/** The gateways whose shards have all been silent for the grace period, and hold at least one lease. Their clients may be gone, so each batch names them. */
 final class SilentGateways {
     private final SilentGatewaysInputEncoder encoder = new SilentGatewaysInputEncoder();
     private final BitSet gatewayIndexes = new BitSet();
+    private final EngineTimes engineTimes;
     private Shard[] shards = {};
     private long minSilenceMs;
+
+    SilentGateways(EngineTimes engineTimes) {
+        this.engineTimes = engineTimes;
+    }
 
     void updateGateways(Shard[] currentShards) {
         shards = currentShards;
@@ -21,7 +27,8 @@ final class SilentGateways {
             }
         }
         for (Shard shard : shards) {
-            if (shard.isHeard || shard.lease.getSilenceMs() == 0) {
+            // The input has one duration, so a gateway within its grace period would hide the others.
+            if (shard.isHeard || shard.lease.getSilenceMs() < Math.max(1, engineTimes.disconnectGraceMs)) {
                 gatewayIndexes.clear(shard.getGatewayIndex());
             }
         }

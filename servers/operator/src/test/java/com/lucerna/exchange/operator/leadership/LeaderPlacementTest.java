@@ -28,15 +28,16 @@ class LeaderPlacementTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
             equal operators,                        8,   5, true,  8,   5,   0,   -1
-            one missing shard,                      7,   5, true,  8,   5,   0,  350
+            one missing shard,                      7,   5, true,  8,   5,   0,  300
             peer that cannot lead,                  0, 500, false, 8,   5,   0,   -1
             slow leader,                            8,  31, true,  8,   5,   0,  616
             very slow leader,                       8, 900, true,  8,   5,   0,  150
             delay within the margin,                8,  30, true,  8,   5,   0,   -1
             quick peer with fewer shards,           8, 500, true,  7,   5,   0,   -1
             peer that was slow as the leader,       7, 900, true,  8,   5, 100,   -1
-            peer that was cut off as the leader,    0,   5, true,  8,   5,   5,  150
-            missing shards while the peer is slow,  0, 125, true,  8, 125,   0, 1750
+            peer that was cut off as the leader,    0,   5, true,  8,   5,   5,  100
+            missing shards while the peer is slow,  0, 125, true,  8, 125,   0,  900
+            missing shards while the peer is busy,  0,  55, true,  8,  55,   0,  100
             """)
     void handsOverAfterExpectedTime(
             String name,

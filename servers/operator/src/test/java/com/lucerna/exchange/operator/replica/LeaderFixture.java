@@ -215,7 +215,6 @@ public final class LeaderFixture implements AutoCloseable {
                 Map.ofEntries(
                         Map.entry("getTerm", _ -> term),
                         Map.entry("getLeaderId", _ -> 0),
-                        Map.entry("getRoundTripNs", _ -> 0L),
                         Map.entry("getRole", _ -> RaftRole.LEADER),
                         Map.entry("getCommitIndex", _ -> commitIndex),
                         Map.entry("getReplicatedIndex", _ -> commitIndex),

@@ -40,6 +40,7 @@ public final class GatewayServer extends Server {
                 GatewaySettings.SMALL.withReleaseBeforeSync(environment.shape().releaseBeforeSync()),
                 directory,
                 disk.openStore(process),
+                getHost().getEpochClock(),
                 new Metrics());
         gateway.setRelays(RelayTree.listSources(environment.identity().getConfig(), index));
         gateway.setShardCount(config.shardCount());

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -202,9 +201,6 @@ class CancelOnDisconnectTest {
 
     /** The order above the bid makes the gateway sync, and so notice the stall before the maker disconnects. */
     @Test
-    @ExpectedFailure(
-            bug = "r6-k12-silent-gateway-lets-orders-trade",
-            message = "the taker's fills against the maker's bid")
     void ordersAreCancelledAGracePeriodAfterADisconnectBehindAStalledDisk() {
         assertFillCount(0, simulation -> {
             Link makerLink = detachMaker(simulation);
@@ -216,6 +212,21 @@ class CancelOnDisconnectTest {
             sendTakerOrder(simulation);
             simulation.runForMs(50);
             repair.run();
+        });
+    }
+
+    /** The gateway hears nothing, so it closes its order link, and that close reaches the leader. */
+    @Test
+    void ordersDoNotTradeAfterAGatewayHasClosedItsLinkInAOneWayPartition() {
+        assertFillCount(0, simulation -> {
+            detachMaker(simulation);
+            Runnable heal = simulation.injector.blockRoutes(
+                    simulation.getActiveCluster().listHosts(),
+                    List.of(getMakerGateway(simulation).getHost()));
+            simulation.runForMs(4_500);
+            sendTakerOrder(simulation);
+            simulation.runForMs(50);
+            heal.run();
         });
     }
 

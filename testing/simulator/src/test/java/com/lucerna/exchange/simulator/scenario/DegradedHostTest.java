@@ -10,7 +10,9 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
+import com.lucerna.exchange.simulator.cluster.Shape;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs of availability (P8, P9) on hosts that lack bandwidth or CPU time. */
@@ -67,6 +69,32 @@ class DegradedHostTest {
                     .isLessThanOrEqualTo(300);
             restart.run();
         });
+    }
+
+    /** Such waits give the service delays of 35 to 55 ms that operators have while their code is being compiled. */
+    @Test
+    void leaderWithoutGatewaysDoesNotWaitForItsPeersDelays() {
+        var gapsMs = new LongSummaryStatistics();
+        var shape = new Shape(5, List.of(2, 2), 2_000, 100_000, 300_000, 16 << 20, 20);
+        for (long seed = 1; seed <= 10; seed++) {
+            RunResult result =
+                    Simulation.runScript(seed, shape, RulesVersion.CURRENT, PlantedBug.NONE, null, simulation -> {
+                        simulation.workload.setTrading(true);
+                        simulation.waitUntilHealthy();
+                        Runnable repair = injectOnAll(simulation, operator -> operator.starveCpus(15));
+                        simulation.runForMs(1_500);
+                        AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
+                        gaps.restartMeasurement();
+                        Runnable heal = simulation.injector.partitionHosts(
+                                List.of(getLeader(simulation).getHost()), simulation.listGatewayHosts());
+                        simulation.runForMs(2_000);
+                        gapsMs.accept(gaps.getMaxGapMs());
+                        heal.run();
+                        repair.run();
+                    });
+            assertThat(result.violations()).isEmpty();
+        }
+        assertThat(gapsMs.getAverage()).as("the mean gap of %s", gapsMs).isLessThan(580);
     }
 
     @Test

@@ -50,7 +50,6 @@ class DistantSitesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-record-lead-02-no-upgrade-at-distant-sites", message = "whether green took over")
     void upgradeCommitsJustAfterTheDistanceRises() {
         assertPassesUntraced(SHAPE, simulation -> {
             simulation.workload.setTrading(true);
@@ -110,7 +109,6 @@ class DistantSitesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-cluster2-01-restarted-standby-awaits-excluded-gateway", message = "recovery of green")
     void greenRestartsFromACheckpointThatPrecedesTheLossOfASite() {
         assertPassesUntraced(Sites.extendShape(createShape(12_000, 16 << 20)), simulation -> {
             simulation.waitUntilHealthy();

@@ -62,6 +62,29 @@ class ImpairedOperatorTest {
     }
 
     @Test
+    void leaderWithAStalledEngineIsReplacedAfterTheLossOfAnyFollower() {
+        for (int index = 0; index < 4; index++) {
+            int lostIndex = index;
+            assertPassesUntraced(new Shape(5, List.of(1, 2), 2_000, 100_000, 300_000, 16 << 20, 20), simulation -> {
+                simulation.workload.setTrading(true);
+                simulation.waitUntilHealthy();
+                OperatorServer leader = getLeader(simulation);
+                OperatorServer lost = listFollowers(simulation).get(lostIndex);
+                Runnable resume = leader.stallEngine();
+                simulation.runForMs(450);
+                Runnable restart = lost.cutPower();
+                simulation.runForMs(1_500);
+
+                assertThat(getLeader(simulation))
+                        .as("the leader without follower index=%d", lostIndex)
+                        .isNotEqualTo(leader);
+                resume.run();
+                restart.run();
+            });
+        }
+    }
+
+    @Test
     void stallOfEveryEngineChangesNoLeader() {
         assertPassesUntraced(SHAPE, simulation -> {
             simulation.workload.setTrading(true);

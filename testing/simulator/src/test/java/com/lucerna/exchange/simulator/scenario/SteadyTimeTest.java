@@ -190,6 +190,8 @@ class SteadyTimeTest {
             Runnable restart = FaultInjector.combineActions(
                     List.of(operators.get(0).kill(), operators.get(1).kill()));
             operators.get(wrongId).getHost().setClockOffsetMs(errorMs);
+            // Otherwise the gateways would decide.
+            simulation.gateways.getFirst().getHost().setClockOffsetMs(errorMs);
             simulation.runForMs(3_000);
             restart.run();
             simulation.runForMs(4_000);
@@ -199,9 +201,19 @@ class SteadyTimeTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-k14-fast-clock-fires-dead-man-switch", message = "the bids before the deadline")
     void restartWithAFastClockAndWithoutTheThirdOperatorFiresNoTimer() {
+        assertFastClockFiresNoTimer(0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k14-fast-clock-fires-dead-man-switch", message = "the bids before the deadline")
+    void restartWithAFastClockOnAnOperatorAndAGatewayFiresNoTimer() {
+        assertFastClockFiresNoTimer(3_600_000);
+    }
+
+    private static void assertFastClockFiresNoTimer(long gatewayErrorMs) {
         assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
+            simulation.gateways.getFirst().getHost().setClockOffsetMs(gatewayErrorMs);
             List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
             List<Runnable> restarts =
                     operators.stream().map(OperatorServer::kill).toList();
@@ -278,6 +290,7 @@ class SteadyTimeTest {
             List<Runnable> restarts =
                     operators.stream().map(OperatorServer::kill).toList();
             operators.getFirst().getHost().setClockOffsetMs(3_600_000);
+            simulation.gateways.getFirst().getHost().setClockOffsetMs(3_600_000);
             simulation.runForMs(2_000);
             restarts.subList(0, 2).forEach(Runnable::run);
             simulation.runForMs(2_000);

@@ -168,6 +168,32 @@ class WitnessSetTest {
         });
     }
 
+    /** That operator gets its state back only from a leader's entries. */
+    @Test
+    void operatorWithoutItsOldestLogFilesDoesNotBlockARecovery() {
+        Scripts.assertPassesUntraced(Sites.extendShape(Scripts.createShape(19_000, 16 << 20)), simulation -> {
+            simulation.waitUntilHealthy();
+            Scripts.injectOnAll(simulation, OperatorServer::kill).run();
+            simulation.waitUntilHealthy();
+            Runnable restoreSite = new Sites(simulation).cutPower(2);
+            simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
+            Runnable restartLeader = Scripts.getLeader(simulation).kill();
+            new Sites(simulation)
+                    .listSurvivors(2).stream()
+                            .filter(operator -> operator.createReport() != null)
+                            .forEach(operator ->
+                                    operator.deleteOldestLogSegments(2).run());
+            restartLeader.run();
+            simulation.runForMs(10_000);
+
+            assertThat(simulation.getActiveCluster().findLeader())
+                    .as("the leader")
+                    .isNotNull();
+            assertThat(simulation.workload.placeRestingOrders(1)).hasSize(1);
+            restoreSite.run();
+        });
+    }
+
     /** Gateways of earlier releases ignore the notice. */
     @Test
     void gatewayServesAgainIfTheOthersStoreNoRecord() {

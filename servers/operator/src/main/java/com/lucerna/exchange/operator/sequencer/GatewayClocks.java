@@ -1,0 +1,35 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.NanoClock;
+
+/** The gateways' wall clocks. They only decide between two operators' clocks that differ after a restart. */
+final class GatewayClocks {
+    /** One gateway may share the host, and so the clock, of the wrong operator. */
+    private static final int MIN_AGREEING_COUNT = 2;
+
+    private final NanoClock monotonicClock;
+    private final Long2LongHashMap offsetsMsByGatewayIndex = new Long2LongHashMap(Long.MIN_VALUE);
+
+    GatewayClocks(NanoClock monotonicClock) {
+        this.monotonicClock = monotonicClock;
+    }
+
+    /** Records a clock that was read after {@code probeTimeNs}. A gateway of an earlier release sends 0. */
+    void recordTime(int gatewayIndex, long wallTimeMs, long probeTimeNs) {
+        long nowNs = monotonicClock.nanoTime();
+        if (wallTimeMs > 0 && NANOSECONDS.toMillis(nowNs - probeTimeNs) <= 2 * MedianClock.TOLERANCE_MS) {
+            offsetsMsByGatewayIndex.put(gatewayIndex, wallTimeMs - NANOSECONDS.toMillis(nowNs));
+        }
+    }
+
+    /** Returns whether at least two gateways, and most of the known ones, show {@code timeMs} at {@code monotonicMs}. */
+    boolean confirmsTime(long timeMs, long monotonicMs) {
+        long agreeingCount = offsetsMsByGatewayIndex.values().stream()
+                .filter(offsetMs -> Math.abs(monotonicMs + offsetMs - timeMs) <= 2 * MedianClock.TOLERANCE_MS)
+                .count();
+        return agreeingCount >= MIN_AGREEING_COUNT && 2 * agreeingCount > offsetsMsByGatewayIndex.size();
+    }
+}
