@@ -1,6 +1,6 @@
 # A capped leader causes refusals, and a long silence slows the next failover
 
-State: open.
+State: open. The refusals are fixed.
 
 **Found by** a model review of the open bugs.
 
@@ -8,6 +8,12 @@ State: open.
 
 **Cause.** See [kb17](kb17-refusals-under-capacity.md) and [kb16](kb16-failover-with-raised-timeout.md). The timeout is 1.5 times the last silence.
 
-**Possible fix.** Hold requests during a transfer, and transfer the leadership after a long silence. There was no time to attempt it.
+In the seeds with refusals, the notice of the transfer took over 100 ms on the capped link. Meanwhile the other follower's log grew longer, the successor lost its election, and the next began 120 ms later. In another, the leader first waited 88 ms for its successor's log.
 
-**Test.** `DegradedHostTest.cappedLeaderCausesNoRefusalWithAnySeed` and `failoverAfterALongSilenceTakesAtMost300Ms`, both expected failures.
+**Fix.** Of three operators, a follower whose log is longer than the successor's starts its own election at once. A very slow leader chooses the longest log instead of waiting. Refusals fell from 5 of 60 seeds to none.
+
+**Cost.** The winner may be another operator than the best one, and then hands over again.
+
+**What stays.** For its first 300 ms, a failure looks like one more pause. A cap on the timeout would bring back the [repeated elections](../starved-cpus.md), and was not built.
+
+**Test.** `DegradedHostTest.cappedLeaderCausesNoRefusalWithAnySeed`. `failoverAfterALongSilenceTakesAtMost300Ms` is an expected failure.

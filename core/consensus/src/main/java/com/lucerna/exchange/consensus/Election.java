@@ -206,6 +206,13 @@ final class Election {
         outbox.sendVoteReply(candidateId, isGranted);
     }
 
+    /** The leader's log is as long as this one, so of three nodes, a successor with a shorter log gets no vote. */
+    void replaceSuccessorIfBehind(LogPosition successorLast) {
+        if (state.config.getMajority() == 2 && !successorLast.isAtLeast(state.getLastPosition())) {
+            startElection();
+        }
+    }
+
     void onVoteGranted(int voterId, long term) {
         if (term == candidateTerm) {
             voteMask |= 1 << voterId;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.consensus;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a leadership: by check-quorum (dissertation §6.2), by transfer (§3.10), or when the leader's disk stalls. */
@@ -48,6 +49,10 @@ final class LeadershipMonitor {
     void startTransfer(int successorId, String reason, int maxCatchUpTimeouts) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
+            if (maxCatchUpTimeouts == 0 && successor != null && !canWinElection(successor)) {
+                // The missing entries would wait in the same queue that is the reason for this transfer.
+                successor = Objects.requireNonNullElse(findBestVoter(), successor);
+            }
             transferStartNs = state.getNowNs();
             initialMatchIndex = successor == null ? 0 : successor.matchIndex;
             isSuccessorNotified = false;

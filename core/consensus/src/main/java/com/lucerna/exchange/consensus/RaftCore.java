@@ -178,8 +178,12 @@ public final class RaftCore implements RaftNode {
         } else if (MessageFields.decodeFlag(request.isPreVoteRaw())) {
             election.onPreVoteRequest(peerId, request.term(), candidateLast);
         } else {
+            boolean wasFollowing = state.hasLiveLeader() && !state.isLeader() && state.getLeaderId() != peerId;
             state.observeTerm(request.term());
             election.onVoteRequest(peerId, request.term(), candidateLast);
+            if (wasFollowing && request.term() == state.getTerm()) {
+                election.replaceSuccessorIfBehind(candidateLast);
+            }
         }
     }
 

@@ -20,7 +20,6 @@ class DegradedHostTest {
     private static final int SEED_COUNT = 60;
 
     @Test
-    @ExpectedFailure(bug = "r6-k48-slow-leader", message = "refusals with a capped leader")
     void cappedLeaderCausesNoRefusalWithAnySeed() {
         for (long seed = 1; seed <= SEED_COUNT; seed++) {
             assertNoRefusalWithCappedLeader(seed);
