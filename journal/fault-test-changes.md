@@ -415,6 +415,8 @@ The first two required a success while an order stayed open, which [was a bug](b
 
 Nobody else has read these changes yet.
 
+- `LeaderPlacementTest.handsOverAfterExpectedTime` expects shorter waits after missed gateways: 300, 100 and 900 ms instead of 350, 150 and 1,750 ms.
+- `SteadyTimeTest`: two tests of the wait for a third clock give one gateway the wrong clock too, because two right gateways now end that wait. Their assertions are unchanged.
 - `AbandonedHistoryTest` replaces two tests of `RecoveryTest` that compared the terms of two histories. It checks the released entries after the return. `TestCluster` lets the leader of an abandoned term release nothing.
 
 `ManifestTest.runningServerIgnoresAnEditedOlderForkedOrMissingFile` now also puts back the administrator's copy of the manifest, as a restored backup does. Without that, the next change no longer forks. Its assertions are the same.
