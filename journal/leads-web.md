@@ -17,5 +17,13 @@ Model testers listed them. A model judged each by the code that its row names; n
 | Only two revocations pass each second | It is the [documented](../docs/protocol.md) price of a signed request: 50 of 100 tokens |
 | A settlement looks like a deleveraging | It is one in the [trading rules](../docs/trading-rules.md), and its fills have that kind |
 | The archive's orders lack `selfTradePreventionMode` | An `OrderEvent` has no such field, and the API leaves out what it does not know |
+| The probe login on slot 32,766 can end a program's session | That slot is [reserved](../docs/protocol.md) for the web API |
 
-Not examined: at a full shard, the repeated login of the largest owner's web session, and the probe login after a paused input.
+Not examined:
+
+- At a full shard, the repeated login of the largest owner's web session, and the probe login after a paused input.
+- After a restore, the list of keys has one whose revocation was lost, although gateways refuse it.
+- A public key of 64 `f` digits creates a key.
+- Behind a proxy, one anonymous client can use up the calls that load the page, and an owner's paused connection may delay another's call.
+- The page stays at a gateway that alone is cut off from the registry.
+- A lowered rate limit reaches the input budget only after a pause.

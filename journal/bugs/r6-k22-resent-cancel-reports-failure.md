@@ -12,9 +12,10 @@ The period starts 1 s before `timestamp`, which is the most that a client's cloc
 
 **Cost.** One more read for a failed cancel. Two calls through different keys or gateways can both succeed for one order; both replies describe it correctly.
 
-**Open.** At another gateway, -2011 remains for a key without the `read` scope, and for an order that the engine has forgotten because it has no client order id. The engine would have to keep the call's signature with each closed order.
+**Open.** At another gateway, -2011 remains for a key without the `read` scope, and for an order that the engine has forgotten because it has no client order id. So it does if that read times out. The reply is then true of the order, which is not open, but not of the call.
 
-**Rejected.** Repeating whole replies would skip the second of two cancel-all calls that were signed in one millisecond.
+**Considered, and not built.** A call id for each cancel, as [for a cancel-all](r6-web2-01-resent-cancel-all-executes-twice.md), would reach the table's limit for entries without an order at about 56,000 cancels a second, and then restrict every account's transfers.
+`ORDER_NOT_OPEN` could instead describe a cancelled order, with its time. Cancels run in parallel windows, where that read of a closed order would need its own proof of determinism.
 
 **Tests.** `CallEffectTest.answersAResentCancelWithItsFirstSuccess`, `answersACancelThatIsResentToAnotherGatewayWithItsFirstSuccess`, whose scripted order got its time of closing, and `recognizesAnAttemptAtAnotherGatewayByItsTime`.
 `recognizesAnAttemptAtAnotherGatewayForAKeyThatMayNotRead` is expected to fail.

@@ -15,6 +15,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HistoryKind;
+import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryRefusalReason;
 import com.lucerna.exchange.protocol.sbe.HistoryRefusedDecoder;
@@ -168,6 +169,11 @@ public final class HistoryQuery<T> {
         }
         HistoryPage<T> page = decodePage(buffer, offset);
         return () -> page;
+    }
+
+    public HistoryKind getKind() {
+        return Messages.wrapDecoder(new HistoryQueryDecoder(), new UnsafeBuffer(message), 0)
+                .kind();
     }
 
     /** Returns the argument of {@code ExchangeSession.read}. */

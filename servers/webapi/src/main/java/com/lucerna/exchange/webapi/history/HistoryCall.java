@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.history;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
@@ -91,6 +92,10 @@ record HistoryCall(AsyncSession session, MarketCatalog catalog, Parameters param
                 (int) (pageNumber - 1) * limit,
                 isTrimmed ? limit + 1 : limit,
                 isFromStart);
+        if (query.getKind() == HistoryKind.ORDERS) {
+            window.setGapAdvice(
+                    "earlier orders may have changed then, so choose a later startTime, or use userTrades.");
+        }
         CompletableFuture<Integer> marketId = parameters.has("symbol")
                 ? catalog.resolveMarket(parameters.getText("symbol")).thenApply(Market::getId)
                 : CompletableFuture.completedFuture(0);

@@ -70,7 +70,7 @@ final class Tickers {
     private boolean isBackfilling;
     private boolean isAttemptRunning;
 
-    /** A gateway's list of archives is fixed at its start. */
+    /** False from a refusal that names no archive until the next page of candles. */
     private boolean hasArchive = true;
 
     Tickers(AsyncSession session, MarketCatalog catalog) {
@@ -254,6 +254,7 @@ final class Tickers {
     private CompletableFuture<Boolean> readCandles(
             int marketId, HistoryQuery<Candle> query, long endMs, List<HistoryPage.Gap> gaps) {
         return query.readPage(session).thenCompose(page -> {
+            hasArchive = true;
             gaps.addAll(page.gaps());
             for (Candle candle : page.rows()) {
                 if (candle.startTimeMs() >= endMs) {

@@ -300,6 +300,17 @@ class HistoryCallTest {
                 .contains("use income");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"v1/allOrders", "v1/allAlgoOrders"})
+    void explainsWhyALaterGapConcernsAListOfOrders(String path) throws IOException {
+        setArchive(
+                _ -> new Selection(List.of(), List.of(new HistoryPage.Gap(15, 25)), 1),
+                HistoryCallTest::encodeFilledOrder);
+
+        assertThat(sendRead(path, "symbol=M1&startTime=1&endTime=12").body().toString())
+                .contains("use userTrades");
+    }
+
     /** A retention is a gap from time 0. The withdrawals after it have the times 30 and 40. */
     @ParameterizedTest
     @CsvSource({

@@ -90,6 +90,19 @@ class TickerTest {
     }
 
     @Test
+    void coversTheWholeDayOnceTheExchangeHasAnArchive() throws IOException {
+        var _ = refuseHistory(HistoryRefusalReason.NO_ARCHIVE);
+        reportGap(fixture.nowMs);
+        publishFill(1, fixture.nowMs, 3);
+        assertThat(waitForVolume(3).has("isPartial")).isTrue();
+
+        serveCandles(List.of());
+        reportGap(fixture.nowMs + MINUTE_MS);
+
+        assertThat(waitForVolume(110).has("isPartial")).isFalse();
+    }
+
+    @Test
     void startsAfterEachGapOfTheFeedIfTheExchangeHasNoArchive() throws IOException {
         var _ = refuseHistory(HistoryRefusalReason.NO_ARCHIVE);
         publishFill(1, hourAgoMs, 1);
