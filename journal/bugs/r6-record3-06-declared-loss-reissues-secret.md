@@ -1,6 +1,6 @@
 # After `declare-lost`, a lost key's secret opens another account, and a revoked key works
 
-State: fixed.
+State: open. The reported case is fixed.
 
 A model tester showed it on real processes. One operator ran on an old disk, and `declare-lost` accepted the rollback. Another firm's next key had the id and the secret of a lost one, and a key that had been revoked traded again.
 

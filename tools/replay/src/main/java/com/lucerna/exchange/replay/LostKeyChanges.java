@@ -14,6 +14,7 @@ import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -55,7 +56,7 @@ final class LostKeyChanges {
         Set<Integer> keyIds = new HashSet<>();
         var pendingIds = new ArrayDeque<>(new RevocationRecords(deployment).listKeyIds());
         listGatewayRecords(deployment)
-                .flatMapToInt(GatewayRevocations::listKeyIds)
+                .flatMapToInt(LostKeyChanges::listReadableKeyIds)
                 .filter(keyId -> !restored.isKeyRevoked(keyId))
                 .forEach(pendingIds::add);
         for (Integer keyId; (keyId = pendingIds.poll()) != null; ) {
@@ -79,10 +80,7 @@ final class LostKeyChanges {
     /** Adds the result of {@link #listRecordedKeyIds}, and reads the archives and the operators from {@code firstGeneration} on. */
     KeyChanges collectChanges(Deployment deployment, int firstGeneration, Set<Integer> recordedKeyIds) {
         recordedKeyIds.forEach(keyId -> addChange(keyId, /* isRevoked= */ true));
-        listGatewayRecords(deployment)
-                .forEach(records -> records.listDamagedRanges()
-                        .forEach(range -> printWarning(
-                                records.getFile().toString(), "the block of the ids " + range + " is damaged")));
+        listGatewayRecords(deployment).forEach(this::reportDamage);
         for (int generation : deployment.listGenerations()) {
             for (int id = 0; id < deployment.loadCluster(generation).operators().size(); id++) {
                 DataLocation operator = DataLocation.locateOperator(deployment, generation, id);
@@ -108,6 +106,25 @@ final class LostKeyChanges {
     /** A replay that was given up as stalled may still run. */
     private synchronized KeyChanges copyChanges() {
         return new KeyChanges(maxIssuedKeyId, List.copyOf(revokedKeyIds), maxEngineKeyId);
+    }
+
+    /** {@link #reportDamage} reports the failure. */
+    private static IntStream listReadableKeyIds(GatewayRevocations records) {
+        try {
+            return records.listKeyIds();
+        } catch (UncheckedIOException _) {
+            return IntStream.empty();
+        }
+    }
+
+    private void reportDamage(GatewayRevocations records) {
+        String name = records.getFile().toString();
+        try {
+            records.listDamagedRanges()
+                    .forEach(range -> printWarning(name, "the block of the ids " + range + " is damaged"));
+        } catch (UncheckedIOException e) {
+            printWarning(name, String.valueOf(e.getCause()));
+        }
     }
 
     private static Stream<GatewayRevocations> listGatewayRecords(Deployment deployment) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.GatewayRevocations;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +79,19 @@ class LostKeyChangesTest {
 
         assertThat(replayedPositions).containsExactly(4L, 5L, 7L, 8L);
         assertThat(output.toString()).contains("stalled at position=5");
+    }
+
+    @Test
+    void reportsAnUnreadableFileOfAGatewayAndContinues() throws IOException {
+        Deployment deployment = new RecordedExchange(directory).deployment;
+        Files.createDirectories(new GatewayRevocations(deployment.getDataDirectory("gateway-0")).getFile());
+
+        try (Engine engine = createState(deployment, 0).engine()) {
+            KeyChanges changes = new LostKeyChanges(KeyChanges.NONE, 0, new PrintWriter(output))
+                    .collectChanges(deployment, 1, LostKeyChanges.listRecordedKeyIds(deployment, engine));
+            assertThat(changes).isEqualTo(KeyChanges.NONE);
+        }
+        assertThat(output.toString()).contains("cannot search", "revoked-keys");
     }
 
     @Test

@@ -280,8 +280,8 @@ public record UpgradeStatus(
             case UNKNOWN -> " (neither cluster has a leader that answers)";
             case LOADING, DIVERGED, DEGRADED, READY, ABORTED -> "";
         };
-        return "generation %d -> %d: %s epoch=%d%s %s"
-                .formatted(oldGeneration, newGeneration, stage, epoch, progress, detail)
+        return "generation %d -> %d: %s epoch=%s%s %s"
+                .formatted(oldGeneration, newGeneration, stage, epoch == 0 ? "unknown" : epoch, progress, detail)
                 .strip();
     }
 }

@@ -77,6 +77,13 @@ class UpgradeStatusTest {
     }
 
     @Test
+    void printsNoEpochWithoutALeaderOfTheOldCluster() {
+        var status = new UpgradeStatus(1, 2, UpgradeStatus.Stage.COMPLETE, 0, 0, 9, 0, 0, 0, 0, "");
+
+        assertThat(status.describe()).isEqualTo("generation 1 -> 2: COMPLETE epoch=unknown handoffEpoch=9");
+    }
+
+    @Test
     void isCompleteOnceTheOldClusterIsRetired() {
         String committed = "\"phase\": \"COMMITTED\", \"generation\": 3";
         UpgradeStatus status =
