@@ -51,6 +51,7 @@ own batch says whether it rests. Each way out breaks programs that follow the ma
 | Refuse the order and let the client repeat it | It does not rest either, and a refused request may have no effect, so it could not remove any |
 | Execute no input until they are removed | One account's mass cancel stops the exchange, and an order in the same batch still meets them |
 | A budget of 131,072, for one default account | Only the number changes: two accounts exceed it |
+| Remove each mass cancel's orders at once, and refuse it beyond a budget | An account with many orders cannot cancel them in one step, and a dead-man switch cannot be refused |
 
 ## Cost
 

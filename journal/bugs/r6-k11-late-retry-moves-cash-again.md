@@ -15,5 +15,10 @@ An id that starts with `tmp-` keeps the 10 minutes, and has no such limit. The i
 A program that reused its ids after 10 minutes now gets the first outcome.
 A [return to earlier rules](r6-engine-lead-09-return-forgets-transfer-ids.md) ends the permanence, and so needs the administrator's consent.
 
+**No limit is independent of other accounts while the ids are in memory.** Clients choose the ids, and each must keep its outcome for good, so each needs an entry. A limit of L that others cannot lower needs L entries for every account.
+The 2^25 entries give 3 to each of ten million accounts, and 257 each would take 329 GB. Any useful limit therefore shares the table, and enough accounts can fill it.
+A limit of 1/128 of the free entries was considered and not built. By calculation about 900 accounts then lower it to 256, so only the number changes.
+A fix needs the entries on disk, outside the engine's state, or ids that carry a time or a counter, which breaks programs that send random ones.
+
 **Tests.** `TransferOutcomeTest.onlyATemporaryIdExpires`, `nothingExecutesAgainAcrossHandoffsWithRulesVersion5` and `randomRetriesExpiriesAndHandoffsAgreeWithTheReference`.
 `IdempotencyTableTest.transferIdsOfOtherAccountsLowerNoAccountsLimit` is an expected failure for the lowered limit. It sets the table's total count, since the entries would take 2 GiB.

@@ -1,6 +1,6 @@
 # A stop misses a price that returns within one batch
 
-State: open. It is fixed except for a stop that is placed between two such moves.
+State: open. It is fixed except for a withheld stop, a stop that has fired and was deferred, and a full queue.
 
 It was a documented limit, and a model tester showed it on real processes. One frame reported 97 and 100. The feed showed the mark 97, and a stop at 99 did not fire.
 
@@ -9,16 +9,27 @@ It was a documented limit, and a model tester showed it on real processes. One f
 **Fix.** Under rules version 6, a price that has reached a stop stays in its market's queue until that stop has fired or followed it. Later turning points wait behind it.
 Any queued price can fire a stop. Trailing stops follow only the oldest, so they see the prices in their order. A stop that is placed behind a queued price is deferred until that price has gone.
 
+At first such a stop saw only the price at each retry, and missed a second spike. Now the queued prices have numbers, and the stop records the number of the first later one.
+That price stays at the head until a slice has indexed the stop, so the stop sees all later prices in their order. Its retries continue meanwhile, so a backlog of other stops cannot keep it from firing at the present price.
+
 **Rejected.**
 
 - A high and a low for each market lose the order. The prices 96 and 110 would fire a trailing stop of 5% from 100, and 110, 104 and 111 would not.
 - Marking each reached stop at the price is unbounded work in one batch.
 - Deferring withheld stops would delay them after a clock step is undone. They lose the queued price instead, so that they hold back no trailing stop.
+- A retry that reads the later queued prices misses those that leave the queue before it, because firing the last earlier stop can empty the queue.
 
-**Cost.** 32 fields in each market. A stop can fire after its price has returned, also after a halt. While prices are queued, each batch retries the deferred stops.
+**Cost.** 34 fields in each market, and one in each stop. A slice indexes up to 1,024 more stops. A trailing stop that is placed behind a queue moves only once the earlier prices have gone. A stop can fire after its price has returned, also after a halt. While prices are queued, each batch retries the deferred stops.
 
-**What is left.** A deferred stop sees only the price at its retry. That includes a new stop while an older price beyond its trigger is queued. An exact rule needs the last order id of each queued price, and an index of the waiting stops.
-A queue of 16 turning points drops its smallest swing, never its high or low. So only a trailing stop can miss that swing, and only if none of the larger ones fires it.
+**What is left.**
 
-**Tests.** `ReturningPriceScenarioTest`, whose first test failed before the fix. Its seeded test computes each stop's outcome from the prices alone. `stopThatIsPlacedBetweenTwoSpikesSeesTheSecond` is an expected failure.
-So are `withheldStopSeesAPriceThatHasReturned` and `trailingStopSeesTheSmallestOfManySwings`.
+- A withheld stop loses a queued price. A flag that records the price's arrival, with a deferral, failed on paper and was not built. Mass-cancelled stops are withheld too while the clocks disagree, so flagging them in slices
+  would hold back the market's trailing stops. The flag would also outlast a halt that is meant to discard a wrong price, and the stop would wait for a round after the clocks agree. A fix must solve all three.
+- A stop that has fired and was deferred sees only the present price until its retry. No fix was tried.
+- A queue of 16 turning points drops its smallest swing, never its high or low. A trailing stop can miss that swing. A stop that waits behind the queue can miss it too, and two more prices for each such drop. No stop sees a price from before its placement.
+
+**No queue of a fixed size is exact.** Take n falls whose highs rise and whose depths shrink. The trailing stop with the k-th high as its activation price, and the k-th depth as its callback, fires at that fall and at no other.
+So each fall decides one stop's outcome. A batch can have more falls than any small queue holds, and applying each to its stops at once is unbounded work. An exact rule needs a queue that grows, and that refuses trades or prices when it is full.
+
+**Tests.** `ReturningPriceScenarioTest`. Its first test and `stopThatIsPlacedBetweenTwoSpikesSeesTheSecond` failed before their fixes. Its seeded tests compute each stop's outcome from the prices alone.
+`withheldStopSeesAPriceThatHasReturned` and `trailingStopSeesTheSmallestOfManySwings` are expected failures.

@@ -69,10 +69,11 @@ final class ReturningPriceScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(C)).isEqualTo(-1);
     }
 
-    @Test
-    @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the second spike")
-    void stopThatIsPlacedBetweenTwoSpikesSeesTheSecond() {
-        sendCommands(A, 200, _ -> createStop(99, 0).encodeCommand());
+    /** With 96 stops, the first spike leaves the queue in the batch of the second. */
+    @ParameterizedTest(name = "stopCount={0}")
+    @ValueSource(ints = {64, 96, 200})
+    void stopThatIsPlacedBetweenTwoSpikesSeesTheSecond(int stopCount) {
+        sendCommands(A, stopCount, _ -> createStop(99, 0).encodeCommand());
         reportInOneBatch(97, 100);
         driver.sendCommand(C, createStop(99, 0).encodeCommand());
         reportInOneBatch(98, 100);
@@ -183,14 +184,33 @@ final class ReturningPriceScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(firesAllStops ? -100 : lots);
     }
 
+    /** The removal of swings renumbers the queued prices. */
+    @Test
+    void stopBehindAFullQueueIgnoresEarlierPricesAndSeesALaterOne() {
+        int[] swings =
+                IntStream.range(0, 12).flatMap(_ -> IntStream.of(98, 101)).toArray();
+        sendCommands(A, 200, _ -> createStop(99, 0).encodeCommand());
+        reportInOneBatch(92, 100);
+        reportInOneBatch(swings);
+        driver.sendCommand(C, createStop(95, 0).encodeCommand());
+        reportInOneBatch(swings);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(C)).isZero();
+
+        reportInOneBatch(94, 100);
+        assertThat(getPositionLots(C)).isEqualTo(-1);
+    }
+
     @Test
     void queuedPricesDoNotPreventAReturnToVersion5() {
         sendCommands(A, 100, _ -> createStop(99, 0).encodeCommand());
         reportInOneBatch(97, 100);
+        driver.sendCommand(C, createStop(99, 0).encodeCommand());
         executor.setRulesVersion(RulesVersion.V5);
         reportInOneBatch(97);
         driver.drainPendingWork();
         assertThat(getPositionLots(A)).isEqualTo(-100);
+        assertThat(getPositionLots(C)).isEqualTo(-1);
     }
 
     /** Each stop's outcome is computed from the prices alone. Paths of 60 prices have more turning points than a queue holds. */
@@ -223,6 +243,41 @@ final class ReturningPriceScenarioTest extends ScenarioSupport {
         assertThat(takeMessages(OrderEventDecoder.class).stream()
                         .filter(event -> event.status() == OrderStatus.FILLED)
                         .map(OrderEventDecoder::orderId))
+                .containsExactlyInAnyOrderElementsOf(expectedIds);
+    }
+
+    /** The stops of A keep the first price queued while C places its stops, each at the price 100 and before its own part of the path. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void stopsBehindAQueueSeeExactlyTheLaterPrices(int seed) {
+        var draws = new Draws(seed);
+        sendCommands(A, 96 * seed, _ -> createStop(99, 0).encodeCommand());
+        reportInOneBatch(92, 100);
+        int[] prices = IntStream.range(0, 12)
+                .map(index -> index % 3 == 2 ? 100 : draws.drawInt(93, 108))
+                .toArray();
+        List<Long> expectedIds = new ArrayList<>();
+        List<Long> orderIds = new ArrayList<>();
+        for (int start = 0; start < prices.length; start += 3) {
+            for (int index = 0; index < 3; index++) {
+                int callbackPpm = draws.drawChance(0.5) ? 10_000 * draws.drawInt(1, 12) : 0;
+                int triggerPrice = callbackPpm == 0 ? draws.drawInt(92, 99) : draws.drawInt(100, 104);
+                orderIds.add(driver.sendCommand(
+                                C, createStop(triggerPrice, callbackPpm).encodeCommand())
+                        .orderId());
+                if (isReached(Arrays.copyOfRange(prices, start, prices.length), triggerPrice, callbackPpm)) {
+                    expectedIds.add(orderIds.getLast());
+                }
+            }
+            reportInOneBatch(Arrays.copyOfRange(prices, start, start + 3));
+        }
+        driver.drainPendingWork();
+
+        assertThat(takeMessages(OrderEventDecoder.class).stream()
+                        .filter(event -> event.status() == OrderStatus.FILLED)
+                        .map(OrderEventDecoder::orderId)
+                        .filter(orderIds::contains))
+                .isNotEmpty()
                 .containsExactlyInAnyOrderElementsOf(expectedIds);
     }
 

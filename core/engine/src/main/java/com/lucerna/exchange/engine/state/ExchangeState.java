@@ -173,6 +173,9 @@ public final class ExchangeState implements Cloneable {
             if (rules.keepsTransferOutcomes() && !new Rules(rulesVersion).keepsTransferOutcomes()) {
                 idempotency.downgradeTransfers();
             }
+            for (Market market : markets.listTriggeredMarkets()) {
+                openOrders.untriggered.clearWaitingOrders(market);
+            }
             if (rules.storesListenKeys() && !new Rules(rulesVersion).storesListenKeys()) {
                 LegacyListenKeys.exportRegisters(this);
             }

@@ -122,8 +122,11 @@ public final class MarketRecord {
     // The two instances of PriceQueue.
     static final List<Field.Int32> QUEUED_MARKS_TICKS = addPriceQueue("queuedMarkTicks");
     static final List<Field.Int32> QUEUED_LAST_PRICES_TICKS = addPriceQueue("queuedLastPriceTicks");
+    static final Field.Int64 MARK_HEAD_NUMBER = LAYOUT.addInt64("markHeadNumber");
+    static final Field.Int64 LAST_PRICE_HEAD_NUMBER = LAYOUT.addInt64("lastPriceHeadNumber");
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V6, MARK_HEAD_NUMBER, LAST_PRICE_HEAD_NUMBER)
             .introduceFields(RulesVersion.V6, QUEUED_MARKS_TICKS.toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, QUEUED_LAST_PRICES_TICKS.toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, INSURANCE_DRAWS.stream().skip(1).toArray(Field[]::new))

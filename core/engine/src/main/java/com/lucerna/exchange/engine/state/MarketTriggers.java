@@ -12,6 +12,9 @@ import java.util.Arrays;
  *
  * <p>A price that has reached a stop stays in a {@link PriceQueue} until that stop has fired or followed it, and later ones wait behind
  * it. Trailing stops follow only the oldest, so every queued price is later than their extremes, and can fire any indexed order.
+ *
+ * <p>A later order that a queued price would reach is deferred and <b>waits</b> for the first price after those. Once that is the
+ * queue's head, the order is <b>ready</b>, and the head stays until the order is indexed.
  */
 public final class MarketTriggers {
     /** The mark rising, the mark falling, the last price rising and the last price falling, which is also their firing order. */
@@ -28,6 +31,9 @@ public final class MarketTriggers {
     /** The trailing stops, by the price that activates them or is their next extreme. */
     private final SortedIndex[] trailingIndexes = new SortedIndex[SLOT_COUNT];
 
+    /** The waiting orders of the mark and of the last price. The key is (first price number, order id). */
+    private final SortedIndex[] waitingIndexes = new SortedIndex[2];
+
     private final PriceQueue markQueue;
     private final PriceQueue lastPriceQueue;
 
@@ -35,9 +41,11 @@ public final class MarketTriggers {
     private int lastPriceOrderCount;
 
     MarketTriggers(Table table, long marketRecord, Table nodes) {
-        markQueue = new PriceQueue(table, marketRecord, MarketRecord.QUEUED_MARKS_TICKS);
-        lastPriceQueue = new PriceQueue(table, marketRecord, MarketRecord.QUEUED_LAST_PRICES_TICKS);
+        markQueue = new PriceQueue(table, marketRecord, MarketRecord.QUEUED_MARKS_TICKS, MarketRecord.MARK_HEAD_NUMBER);
+        lastPriceQueue = new PriceQueue(
+                table, marketRecord, MarketRecord.QUEUED_LAST_PRICES_TICKS, MarketRecord.LAST_PRICE_HEAD_NUMBER);
         this.marketRecord = marketRecord;
+        Arrays.setAll(waitingIndexes, _ -> new SortedIndex(nodes));
         Arrays.setAll(firingIndexes, _ -> new SortedIndex(nodes));
         Arrays.setAll(trailingIndexes, _ -> new SortedIndex(nodes));
     }
@@ -135,12 +143,73 @@ public final class MarketTriggers {
         }
     }
 
-    /** Returns whether {@code priceTicks} of the slot's source has reached an order in the direction from which {@code nextTicks} returns. */
+    /**
+     * Returns whether the slot's source has a ready order, or {@code priceTicks} has reached an order in the direction from which
+     * {@code nextTicks} returns.
+     */
     private boolean isAwaited(int sourceSlot, int priceTicks, int nextTicks) {
         int slot = (sourceSlot & LAST_PRICE) | (priceTicks > nextTicks ? 0 : FALLING);
-        return priceTicks != nextTicks
-                && Math.min(getFirstKey(firingIndexes[slot]), getFirstKey(trailingIndexes[slot]))
-                        <= getSign(slot) * priceTicks;
+        return hasReadyOrder(slot)
+                || (priceTicks != nextTicks
+                        && Math.min(getFirstKey(firingIndexes[slot]), getFirstKey(trailingIndexes[slot]))
+                                <= getSign(slot) * priceTicks);
+    }
+
+    private SortedIndex getWaitingIndex(int slot) {
+        return waitingIndexes[slot / LAST_PRICE];
+    }
+
+    private boolean hasReadyOrder(int slot) {
+        return getFirstKey(getWaitingIndex(slot)) <= getQueue(slot).getHeadNumber();
+    }
+
+    /** Returns the table index of the first ready order, or {@link Table#NO_INDEX}. */
+    public int findReadyOrderIndex() {
+        for (int slot = 0; slot < SLOT_COUNT; slot += LAST_PRICE) {
+            if (hasReadyOrder(slot)) {
+                return getWaitingIndex(slot).getFirstValue();
+            }
+        }
+        return Table.NO_INDEX;
+    }
+
+    /** Returns the table index of a waiting order, ready or not, or {@link Table#NO_INDEX}. */
+    int findWaitingOrderIndex() {
+        for (SortedIndex index : waitingIndexes) {
+            if (!index.isEmpty()) {
+                return index.getFirstValue();
+            }
+        }
+        return Table.NO_INDEX;
+    }
+
+    /** Makes a writable order that is in no index wait for the prices after those that are queued now. */
+    public void storeFirstPriceNumber(long extension) {
+        OrderExtensionRecord.FIRST_PRICE_NUMBER.set(
+                extension, getQueue(getSlot(extension)).getEndNumber());
+    }
+
+    static boolean isWaiting(long extension) {
+        return OrderExtensionRecord.FIRST_PRICE_NUMBER.get(extension) != 0;
+    }
+
+    void addWaitingOrder(long extension, int orderIndex) {
+        int slot = getSlot(extension);
+        getWaitingIndex(slot)
+                .addEntry(
+                        OrderExtensionRecord.FIRST_PRICE_NUMBER.get(extension),
+                        OrderExtensionRecord.ORDER_ID.get(extension),
+                        orderIndex);
+        addToCounts(slot, 1);
+    }
+
+    void removeWaitingOrder(long extension) {
+        int slot = getSlot(extension);
+        getWaitingIndex(slot)
+                .removeEntry(
+                        OrderExtensionRecord.FIRST_PRICE_NUMBER.get(extension),
+                        OrderExtensionRecord.ORDER_ID.get(extension));
+        addToCounts(slot, -1);
     }
 
     /** Returns whether a queued price would fire or move an order that is not indexed. That price may be older than the order. */
@@ -183,10 +252,12 @@ public final class MarketTriggers {
         return index.isEmpty() ? Long.MAX_VALUE : index.getFirstMajor();
     }
 
-    /** Returns whether an order is due, or a trailing stop has a price to follow. */
+    /** Returns whether an order is due or waits, or a trailing stop has a price to follow. */
     public boolean hasReachedOrder() {
         for (int slot = 0; slot < SLOT_COUNT && orderCount != 0; slot++) {
-            if (getFirstKey(firingIndexes[slot]) <= getReachedKey(slot) || hasTrailingMove(slot)) {
+            if (getFirstKey(firingIndexes[slot]) <= getReachedKey(slot)
+                    || hasTrailingMove(slot)
+                    || !getWaitingIndex(slot).isEmpty()) {
                 return true;
             }
         }

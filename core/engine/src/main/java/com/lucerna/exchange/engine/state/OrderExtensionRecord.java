@@ -52,6 +52,9 @@ public final class OrderExtensionRecord {
     /** The best price that a trailing stop has followed, or 0 before its activation. */
     public static final Field.Int32 EXTREME_TICKS = LAYOUT.addInt32("extremeTicks");
 
+    /** For an order that was deferred behind queued prices, the number of the first later price in its {@link PriceQueue}, or else 0. */
+    static final Field.Int64 FIRST_PRICE_NUMBER = LAYOUT.addInt64("firstPriceNumber");
+
     public static final Field.Uint8 STOP_FLAGS = LAYOUT.addUint8("stopFlags");
 
     // The wire values of StopFlags.
@@ -74,7 +77,9 @@ public final class OrderExtensionRecord {
                     KEY_ID,
                     STOP_FLAGS,
                     CALLBACK_PPM,
-                    EXTREME_TICKS))
+                    EXTREME_TICKS,
+                    FIRST_PRICE_NUMBER))
+            .introduceFields(RulesVersion.V6, FIRST_PRICE_NUMBER)
             .introduceFields(RulesVersion.V5, STOP_FLAGS, CALLBACK_PPM, EXTREME_TICKS)
             .introduceFields(RulesVersion.V5, KEY_ID, SESSION_ID, GROUP_KEY, GROUP_GENERATION)
             .introduceFields(RulesVersion.V4, DEFERRAL_DEADLINE_MS)

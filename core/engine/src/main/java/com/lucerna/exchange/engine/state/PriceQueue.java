@@ -11,8 +11,10 @@ final class PriceQueue {
     private final Table table;
     private final long marketRecord;
     private final Field.Int32[] fields;
+    private final Field.Int64 headNumberField;
 
-    PriceQueue(Table table, long marketRecord, List<Field.Int32> fields) {
+    PriceQueue(Table table, long marketRecord, List<Field.Int32> fields, Field.Int64 headNumberField) {
+        this.headNumberField = headNumberField;
         this.table = table;
         this.marketRecord = marketRecord;
         this.fields = fields.toArray(Field.Int32[]::new);
@@ -27,6 +29,24 @@ final class PriceQueue {
         return getPriceTicks(0) == 0;
     }
 
+    /** A price's number is this plus its index. The removal of a swing lowers the later numbers, and nothing raises one. */
+    long getHeadNumber() {
+        return headNumberField.get(marketRecord);
+    }
+
+    /** Returns a number that is above that of each queued price, and that the head has reached once the queue is empty. */
+    long getEndNumber() {
+        return getHeadNumber() + countPrices();
+    }
+
+    private int countPrices() {
+        int count = 0;
+        while (getPriceTicks(count) != 0) {
+            count++;
+        }
+        return count;
+    }
+
     /** Returns the highest product of {@code sign} and a price, or {@link Long#MIN_VALUE}. */
     long findMaxKey(long sign) {
         long maxKey = Long.MIN_VALUE;
@@ -38,10 +58,7 @@ final class PriceQueue {
 
     /** Appends {@code oldTicks} unless it lies on the way from the last price to {@code newTicks}. */
     void addTurningPoint(int oldTicks, int newTicks) {
-        int count = 0;
-        while (getPriceTicks(count) != 0) {
-            count++;
-        }
+        int count = countPrices();
         if (count > 0 && (long) (oldTicks - getPriceTicks(count - 1)) * (newTicks - oldTicks) >= 0) {
             return;
         }
@@ -55,6 +72,10 @@ final class PriceQueue {
 
     void removePrices(int firstIndex, int count) {
         table.prepareWrite(marketRecord);
+        if (firstIndex == 0 && !isEmpty()) {
+            // An empty queue must pass the end numbers from before the removal of a swing.
+            headNumberField.add(marketRecord, getPriceTicks(count) == 0 ? CAPACITY : count);
+        }
         for (int index = firstIndex; index < CAPACITY; index++) {
             fields[index].set(marketRecord, getPriceTicks(index + count));
         }

@@ -40,6 +40,8 @@ public final class UntriggeredOrders {
         orders.prepareWrite(order);
         PositionRecord.UNTRIGGERED_COUNT.add(openOrders.getPosition(order), -1);
         unindexTrigger(order, market);
+        clearFirstPriceNumber(order);
+        dropSeenPrices(order, market);
         OrderRecord.setStatus(order, OrderRecord.STATUS_OPEN);
     }
 
@@ -56,8 +58,22 @@ public final class UntriggeredOrders {
     public void setRetryRound(long order, Market market, long retryRound) {
         orders.prepareWrite(order);
         unindexTrigger(order, market);
+        clearFirstPriceNumber(order);
         storeRetryRound(order, retryRound);
         indexTrigger(order, market);
+        dropSeenPrices(order, market);
+    }
+
+    private void clearFirstPriceNumber(long order) {
+        long extension = knownOrders.getExtension(order);
+        if (MarketTriggers.isWaiting(extension)) {
+            knownOrders.extensions.prepareWrite(extension);
+            OrderExtensionRecord.FIRST_PRICE_NUMBER.set(extension, 0);
+        }
+    }
+
+    private void dropSeenPrices(long order, Market market) {
+        market.triggers.dropSeenPrices(MarketTriggers.getSlot(knownOrders.getExtension(order)));
     }
 
     /** Returns the first deferred order whose retry round is at most {@code maxRound}, or no record. */
@@ -84,13 +100,29 @@ public final class UntriggeredOrders {
         return getRetryRound(order) != 0;
     }
 
-    /** Makes the present price the extreme of a deferred order, if that is a trailing stop and the price is better. */
-    public void followPresentPrice(long order, Market market) {
+    /**
+     * Defers a deferred order again, until {@code retryRound}. Unless it already waits, it now waits for the prices after the queued
+     * ones, and with {@code followsPresentPrice} a trailing stop first follows the present price.
+     */
+    public void deferBehindQueue(long order, Market market, long retryRound, boolean followsPresentPrice) {
         long extension = knownOrders.getExtension(order);
-        if (market.triggers.isMovedByPresentPrice(extension)) {
-            knownOrders.extensions.prepareWrite(extension);
-            OrderExtensionRecord.EXTREME_TICKS.set(
-                    extension, market.triggers.getPriceTicks(MarketTriggers.getSlot(extension)));
+        orders.prepareWrite(order);
+        unindexTrigger(order, market);
+        storeRetryRound(order, retryRound);
+        if (!MarketTriggers.isWaiting(extension)) {
+            market.triggers.storeFirstPriceNumber(extension);
+            if (followsPresentPrice && market.triggers.isMovedByPresentPrice(extension)) {
+                OrderExtensionRecord.EXTREME_TICKS.set(
+                        extension, market.triggers.getPriceTicks(MarketTriggers.getSlot(extension)));
+            }
+        }
+        indexTrigger(order, market);
+    }
+
+    /** Prepares a return to rules without queued prices. The market's waiting orders stay deferred. */
+    void clearWaitingOrders(Market market) {
+        for (long order; (order = orders.findRecord(market.triggers.findWaitingOrderIndex())) != NO_RECORD; ) {
+            setRetryRound(order, market, getRetryRound(order));
         }
     }
 
@@ -130,6 +162,10 @@ public final class UntriggeredOrders {
                 retryQueues.addOrder(order);
             }
             market.deferredOrderCount++;
+            if (MarketTriggers.isWaiting(knownOrders.getExtension(order))) {
+                market.triggers.addWaitingOrder(knownOrders.getExtension(order), orders.getIndex(order));
+                market.checkTriggers();
+            }
         }
     }
 
@@ -142,13 +178,15 @@ public final class UntriggeredOrders {
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             market.triggers.removeOrder(knownOrders.getExtension(order));
-            market.triggers.dropSeenPrices(MarketTriggers.getSlot(knownOrders.getExtension(order)));
         } else {
             synchronized (deferredTriggers) {
                 deferredTriggers.removeEntry(getRetryRound(order), orderId);
                 retryQueues.removeOrder(order);
             }
             market.deferredOrderCount--;
+            if (MarketTriggers.isWaiting(knownOrders.getExtension(order))) {
+                market.triggers.removeWaitingOrder(knownOrders.getExtension(order));
+            }
         }
     }
 

@@ -60,6 +60,7 @@ final class Market {
 
     final List<Long> queuedMarksTicks = new ArrayList<>();
     final List<Long> queuedLastPricesTicks = new ArrayList<>();
+    private final long[] headNumbers = new long[2];
 
     private final NavigableSet<Order> bids = new TreeSet<>(getMatchingOrder(Side.BUY));
     private final NavigableSet<Order> asks = new TreeSet<>(getMatchingOrder(Side.SELL));
@@ -84,6 +85,25 @@ final class Market {
 
     List<Long> getQueuedPrices(boolean isLastPrice) {
         return isLastPrice ? queuedLastPricesTicks : queuedMarksTicks;
+    }
+
+    long getHeadNumber(boolean isLastPrice) {
+        return headNumbers[isLastPrice ? 1 : 0];
+    }
+
+    void dropOldestPrice(boolean isLastPrice) {
+        List<Long> queue = getQueuedPrices(isLastPrice);
+        if (!queue.isEmpty()) {
+            queue.removeFirst();
+            headNumbers[isLastPrice ? 1 : 0] += queue.isEmpty() ? 16 : 1;
+        }
+    }
+
+    void dropQueuedPrices() {
+        while (!queuedMarksTicks.isEmpty() || !queuedLastPricesTicks.isEmpty()) {
+            dropOldestPrice(false);
+            dropOldestPrice(true);
+        }
     }
 
     NavigableSet<Order> getBook(Side side) {

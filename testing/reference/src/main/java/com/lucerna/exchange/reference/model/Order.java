@@ -67,6 +67,9 @@ final class Order {
     boolean hasTriggered;
     boolean isDeferred;
     long deferralRound;
+    /** For an order that waits behind queued prices, the number of the first later price, or else 0. */
+    long firstPriceNumber;
+
     long deferralDeadlineMs = Long.MAX_VALUE;
 
     Order(Account account, Market market, Side side) {
@@ -175,6 +178,22 @@ final class Order {
 
     boolean isTriggerReached() {
         return computeFiringOvershoot() >= 0;
+    }
+
+    void waitBehindQueue() {
+        firstPriceNumber = market.getHeadNumber(followsLastPrice)
+                + market.getQueuedPrices(followsLastPrice).size();
+    }
+
+    void endDeferral() {
+        isDeferred = false;
+        firstPriceNumber = 0;
+    }
+
+    boolean isReady() {
+        return status == OrderStatus.UNTRIGGERED
+                && firstPriceNumber != 0
+                && firstPriceNumber <= market.getHeadNumber(followsLastPrice);
     }
 
     boolean isReachedByQueue() {

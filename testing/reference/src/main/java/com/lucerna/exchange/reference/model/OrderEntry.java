@@ -137,6 +137,7 @@ final class OrderEntry {
             registry.registerOrder(order);
             order.status = OrderStatus.UNTRIGGERED;
             if (order.isReachedByQueue()) {
+                order.waitBehindQueue();
                 matching.deferOrder(order);
             }
             events.emitOrderEvent(order, OrderReason.PLACED);
@@ -512,6 +513,18 @@ final class OrderEntry {
                 .toList();
     }
 
+    /** Returns the waiting orders whose earlier prices have gone, in the order in which their deferrals end. */
+    List<Order> findReadyOrders() {
+        dropSeenPrices();
+        return state.openOrders.values().stream()
+                .filter(order -> order.isReady() && order.market.isLive(state.steadyMs) && !state.pausesTriggers())
+                .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
+                        .thenComparing(order -> order.followsLastPrice)
+                        .thenComparingLong(order -> order.firstPriceNumber)
+                        .thenComparingLong(order -> order.id))
+                .toList();
+    }
+
     private boolean isDue(Order order) {
         return order.status == OrderStatus.UNTRIGGERED
                 && order.market.isLive(state.steadyMs)
@@ -535,17 +548,32 @@ final class OrderEntry {
     private void followPrices() {
         List<Market> queueingMarkets = findQueueingMarkets();
         for (Market market : queueingMarkets) {
-            if (Stream.concat(findTrailingMoves().stream(), findDueTriggers().stream())
+            if (Stream.of(findReadyOrders(), findTrailingMoves(), findDueTriggers())
+                    .flatMap(List::stream)
                     .noneMatch(order -> order.market.id == market.id)) {
-                Stream.of(market.queuedMarksTicks, market.queuedLastPricesTicks)
-                        .filter(queue -> !queue.isEmpty())
-                        .forEach(List::removeFirst);
+                market.dropOldestPrice(false);
+                market.dropOldestPrice(true);
             }
         }
         List<Order> moves = findTrailingMoves();
-        for (int count = 0; count < 1_024 && !moves.isEmpty(); count++) {
-            moves.getFirst().extremeTicks = moves.getFirst().listUnseenPrices().getFirst();
-            moves = queueingMarkets.isEmpty() ? moves.subList(1, moves.size()) : findTrailingMoves();
+        List<Order> readyOrders = findReadyOrders();
+        boolean changesLists = !queueingMarkets.isEmpty() || !readyOrders.isEmpty();
+        for (int moveCount = 0, readyCount = 0; ; ) {
+            boolean canMove = moveCount < 1_024 && !moves.isEmpty();
+            if (readyCount < 1_024
+                    && !readyOrders.isEmpty()
+                    && (!canMove || readyOrders.getFirst().market.id <= moves.getFirst().market.id)) {
+                readyCount++;
+                readyOrders.getFirst().endDeferral();
+            } else if (canMove) {
+                moveCount++;
+                moves.getFirst().extremeTicks =
+                        moves.getFirst().listUnseenPrices().getFirst();
+            } else {
+                break;
+            }
+            moves = changesLists ? findTrailingMoves() : moves.subList(1, moves.size());
+            readyOrders = changesLists ? findReadyOrders() : readyOrders;
         }
         state.retryRound += queueingMarkets.isEmpty() ? 0 : 1;
     }
@@ -607,13 +635,16 @@ final class OrderEntry {
     private int retryOrder(Order order) {
         PriceQueues.dropSeenPrices(state, order.market);
         if (order.isDeferred && order.isReachedByQueue() && !isDue(order)) {
-            if (order.market.isLive(state.steadyMs) && order.computeTrailingOvershoot() >= 0) {
-                order.extremeTicks = order.getFollowedTicks();
+            if (order.firstPriceNumber == 0) {
+                order.waitBehindQueue();
+                if (order.market.isLive(state.steadyMs) && order.computeTrailingOvershoot() >= 0) {
+                    order.extremeTicks = order.getFollowedTicks();
+                }
             }
             matching.deferOrder(order);
             return TRIGGER_COST;
         }
-        order.isDeferred = false;
+        order.endDeferral();
         if (!state.hasRules(RulesVersion.V5)) {
             renewVersion4Deferral(order);
         }

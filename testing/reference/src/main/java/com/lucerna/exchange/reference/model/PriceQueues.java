@@ -57,8 +57,8 @@ final class PriceQueues {
             while (!queue.isEmpty()
                     && state.openOrders.values().stream()
                             .filter(order -> order.market.id == market.id && order.followsLastPrice == isLastPrice)
-                            .noneMatch(order -> awaitsOldestPrice(order, queue))) {
-                queue.removeFirst();
+                            .noneMatch(order -> order.isReady() || awaitsOldestPrice(order, queue))) {
+                market.dropOldestPrice(isLastPrice);
             }
         }
     }

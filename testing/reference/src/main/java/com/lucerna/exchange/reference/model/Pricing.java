@@ -139,8 +139,7 @@ final class Pricing {
             moveMark(market, computeMarkTicks(market), true, false);
         }
         if (mode == MarketMode.HALTED) {
-            market.queuedMarksTicks.clear();
-            market.queuedLastPricesTicks.clear();
+            market.dropQueuedPrices();
         }
         market.mode = mode;
         events.emitPriceEvent(market);

@@ -277,6 +277,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 || registry.findLapsedOrders().findAny().isPresent()
                 || registry.findRestrictedStops().findAny().isPresent()
                 || !orderEntry.findQueueingMarkets().isEmpty()
+                || !orderEntry.findReadyOrders().isEmpty()
                 || !orderEntry.findDueTriggers().isEmpty()
                 || !orderEntry.findRetries().isEmpty()
                 || !orderEntry.findTrailingMoves().isEmpty()
@@ -340,8 +341,8 @@ public final class ReferenceEngine implements BatchExecutor {
 
         if (!state.hasRules(RulesVersion.V6)) {
             orderEntry.retryCursor = 0;
-            state.markets.values().forEach(market -> market.queuedMarksTicks.clear());
-            state.markets.values().forEach(market -> market.queuedLastPricesTicks.clear());
+            state.markets.values().forEach(Market::dropQueuedPrices);
+            state.openOrders.values().forEach(order -> order.firstPriceNumber = 0);
             ownerRequests.keyQuotaTimesMs.clear();
             state.marginSettings.forEach(setting -> setting.orderMargin = 0);
             state.marginSettings.forEach(setting -> setting.collateralPriority = 0);

@@ -72,6 +72,7 @@ final class StopTerms {
         OrderExtensionRecord.EXTREME_TICKS.set(extension, priceTicks == getFollowedTicks(market) ? priceTicks : 0);
         if (market.triggers.isReachedByQueue(extension)) {
             OrderExtensionRecord.RETRY_ROUND.set(extension, GlobalRecord.RETRY_ROUND.get(global) + 1);
+            market.triggers.storeFirstPriceNumber(extension);
         }
         if (OrderExtensionRecord.hasStopTerms(extension)) {
             GlobalRecord.HAS_STOP_TERMS.set(global, 1);

@@ -31,6 +31,7 @@ public final class Triggers {
     private static final int ORDER_COST = 16;
     private static final int STEP_COST = 8;
     private static final int TRAILING_MOVES_PER_SLICE = 1_024;
+    private static final int READY_ORDERS_PER_SLICE = 1_024;
 
     /** Bounds the work with which one account can delay the risk scan. */
     private static final int MAX_STOPS_BEFORE_LIQUIDATION = 256;
@@ -180,17 +181,28 @@ public final class Triggers {
     /** It precedes the firing, whose trades move the last price. */
     private void followPrices() {
         int moveCount = 0;
+        int readyCount = 0;
         boolean hasQueue = false;
         for (Market market : state.markets.listTriggeredMarkets()) {
             hasQueue |= hasQueuedPrices(market);
-            if (hasQueuedPrices(market) && findTrailingMove(market) == NO_RECORD && findDueOrder(market) == NO_RECORD) {
+            if (hasQueuedPrices(market)
+                    && findReadyOrder(market) == NO_RECORD
+                    && findTrailingMove(market) == NO_RECORD
+                    && findDueOrder(market) == NO_RECORD) {
                 // Only withheld orders await the oldest prices, and must not hold back the others.
                 market.triggers.dropOldestPrices();
             }
-            for (long order;
-                    moveCount < TRAILING_MOVES_PER_SLICE && (order = findTrailingMove(market)) != NO_RECORD;
-                    moveCount++) {
-                state.openOrders.untriggered.followPrice(order, market);
+            while (true) {
+                long order;
+                if (readyCount < READY_ORDERS_PER_SLICE && (order = findReadyOrder(market)) != NO_RECORD) {
+                    readyCount++;
+                    state.openOrders.untriggered.setRetryRound(order, market, 0);
+                } else if (moveCount < TRAILING_MOVES_PER_SLICE && (order = findTrailingMove(market)) != NO_RECORD) {
+                    moveCount++;
+                    state.openOrders.untriggered.followPrice(order, market);
+                } else {
+                    break;
+                }
             }
         }
         if (hasQueue) {
@@ -205,7 +217,9 @@ public final class Triggers {
 
     private boolean hasTrailingMoves() {
         for (Market market : state.markets.listTriggeredMarkets()) {
-            if (findTrailingMove(market) != NO_RECORD || hasQueuedPrices(market)) {
+            if (findTrailingMove(market) != NO_RECORD
+                    || findReadyOrder(market) != NO_RECORD
+                    || hasQueuedPrices(market)) {
                 return true;
             }
         }
@@ -215,6 +229,12 @@ public final class Triggers {
     private long findTrailingMove(Market market) {
         return market.isLive(state.getSteadyMs())
                 ? state.knownOrders.table.findRecord(market.triggers.findTrailingOrderIndex())
+                : NO_RECORD;
+    }
+
+    private long findReadyOrder(Market market) {
+        return market.isLive(state.getSteadyMs())
+                ? state.knownOrders.table.findRecord(market.triggers.findReadyOrderIndex())
                 : NO_RECORD;
     }
 
@@ -229,10 +249,8 @@ public final class Triggers {
         if (untriggered.isDeferred(order)
                 && market.triggers.isReachedByQueue(state.knownOrders.getExtension(order))
                 && !(isTriggerReached(order, market) && !skipWithheldOrder(order))) {
-            if (market.isLive(state.getSteadyMs())) {
-                untriggered.followPresentPrice(order, market);
-            }
-            deferOrder(order, market);
+            untriggered.deferBehindQueue(
+                    order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1, market.isLive(state.getSteadyMs()));
             return 0;
         }
         if (untriggered.isDeferred(order)) {
