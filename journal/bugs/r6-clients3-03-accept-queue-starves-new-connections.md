@@ -12,6 +12,6 @@ State: fixed.
 
 **Failed attempt.** A higher `maxMessagesPerRead` changed nothing.
 
-**Cost.** One thread. A handshake still runs on the web thread.
+**Cost.** One thread. A handshake still runs on the web thread: at a load average of about 90 on 32 cores, the tester's 30 cancels all succeeded, but took about 3 s, on open connections too. The tester had measured 200 ms on those before the fix, and an earlier version of its script gave 5.6 s here.
 
 **Test.** `ServerChannelsTest.acceptsConnectionsWhileTheirEventLoopIsBusy`.
