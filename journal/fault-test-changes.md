@@ -410,6 +410,7 @@ Nobody else has read the changes of `JournalGrowthTest` and `MarginWaiverSearchT
 Nobody else has read these changes. `CancelAllTest` replaces `CallEffectTest.cancelsNothingForALateAttemptOfACancelAll`, its expected failure for another gateway, and the `allOpenOrders` case of `answersALateCancelOnlyFromItsEarlierAttempt`.
 The first two required a success while an order stayed open, which [was a bug](bugs/r6-web2-01-resent-cancel-all-executes-twice.md); the new cases require -1021. They run under rules version 6, because earlier rules keep no call id and no longer have the gateway's partial protection.
 `StatementSecretBackupTest` gets its gap by backdating the index's first time instead of removing it, because the archive [now restores it](bugs/r6-ledger-08-retention-makes-empty-lists-errors.md). Its assertions are the same.
+`CallerTest.allKeysOfAnOwnerTakeAtMostHalfOfTheSignatureChecks` gives each key a session, because [the key's owner](bugs/r6-clients3-01-proxy-shares-signature-budget.md) now pays for a check.
 
 ## Fences, leases and leadership
 
