@@ -12,4 +12,6 @@ State: fixed.
 
 **Cost.** The earlier distribution must stay at its path. The earlier release's `cluster up` still starts its own registry, which cannot be changed, so the manual says to keep using the later release's commands.
 
+The tester's script passes in a copy that goes back through rules version 5 first. There, the earlier release's `cluster up` still times out.
+
 **Test.** `LocalClusterTest.laterCommandStartsAnOperatorFromTheReleaseThatItWentBackTo`.

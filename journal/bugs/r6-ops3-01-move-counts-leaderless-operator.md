@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** An operator counts only if it knows a leader. A running operator that is to move must also report that the others could serve without it. The manual runs the restart check before the step that stops a server.
 
-**Cost.** A move is refused during an election, and must be repeated.
+**Cost.** A move is refused during an election, and must be repeated. For an operator that is already stopped, the command does not see whether the others can write to their disks; the restart check before that stop does.
 
 **Test.** `LayoutCheckTest.moveLeavesAMajorityOfConnectedOperators`.

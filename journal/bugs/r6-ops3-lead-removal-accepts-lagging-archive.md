@@ -4,7 +4,7 @@ State: fixed.
 
 **Found by** a model tester, as a lead.
 
-**How it showed.** The tester reported no run with a hole. By reading, an archive that had been cut off for some seconds let the other be removed without `--accept-loss`, and the operators could prune what only that one had.
+**How it showed.** It removed a stopped archive at position 345 without `--accept-loss`, while the other was cut off at 65. No hole followed, because the operators kept their log. By reading, a nearly full log would have been pruned.
 
 **Cause.** The check allowed a lag of 15 s, or 1 s more than the removed archive's, and compared no positions.
 
