@@ -8,4 +8,4 @@ A model tester saw `diff` succeed for two backups that share no position. It rea
 
 **Cost.** A second scan after damage.
 
-**Tests.** `DiffDamageTest.failsIfTheSidesShareNoPosition`, `BackupWriterTest.failsAndRecordsTheDamageOfItsSource` and `AdoptionRunbookTest`.
+**Tests.** `DiffDamageTest.failsIfTheSidesShareNoPosition`, `BackupWriterTest.failsAndRecordsTheDamageOfItsSource` and `AdoptionRunbookTest`. The first tests the check, but not that `diff` calls it.
