@@ -7,7 +7,7 @@
 | X19 | One input can stop every operator | Open: [kb20](bugs/kb20-engine-exception-stops-all-operators.md) |
 | X20 | A handoff needs a gateway | Inherent: without a witness, a rolled-back disk could undo its outcome. Nobody can trade without a gateway either |
 | X21 | A rolled-back disk loses orders | Fixed: [kb02](bugs/kb02-old-disk-trusted-after-timeout.md) |
-| X22 | `restore --accept-loss` drops orders and revocations, and refuses an old backup | Orders that no copy holds are lost. Open: [kb24](bugs/kb24-old-backup-cannot-be-restored.md), and one case of [kb27](bugs/kb27-restore-revives-revoked-keys.md) |
+| X22 | `restore --accept-loss` drops orders and revocations, and refuses an old backup | Orders that no copy holds are lost. Open: [kb24](bugs/kb24-old-backup-cannot-be-restored.md) |
 | X23 | Old copies of the registry repeat payments | Fixed: [kb01](bugs/kb01-claim-paid-twice.md) and [kb06](bugs/kb06-accept-loss-drops-deposit.md) |
 | X24 | One owner of both sides gains the fund | Open: [kb03](bugs/kb03-both-sides-of-a-gap.md) |
 | X25 | The engine misdirects a deposit beyond its limits | The registry refuses such a deposit first: it has the same [limits](../docs/settlement.md) |

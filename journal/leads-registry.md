@@ -28,7 +28,7 @@ that cluster's data. The manual now says so.
 record keeps a rollback from replacing one by the other. No client can trade meanwhile, and the wait ends when one gateway runs.
 
 **`restore --accept-loss` drops acknowledged orders and revocations.** Inherent: it runs after the disks that held them are lost. Revocations are kept if the registry or another log has
-them, and the remainder is the known issue [kb27](bugs/kb27-restore-revives-revoked-keys.md). That an old backup cannot be restored is the known issue [kb24](bugs/kb24-old-backup-cannot-be-restored.md).
+them, and the remainder is fixed in [kb27](bugs/kb27-restore-revives-revoked-keys.md). That an old backup cannot be restored is the known issue [kb24](bugs/kb24-old-backup-cannot-be-restored.md).
 
 **Two old copies of the registry repeat payments, and an accepted loss leaves deposits uncredited.** Fixed by [kb01](bugs/kb01-claim-paid-twice.md),
 [new-registry-01](bugs/new-registry-01-changes-without-receipt.md), [kb06](bugs/kb06-accept-loss-drops-deposit.md) and [new-registry-09](bugs/new-registry-09-old-deposits-not-debited.md).

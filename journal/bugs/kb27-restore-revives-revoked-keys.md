@@ -1,6 +1,6 @@
 # kb27: A restore makes revoked keys valid again
 
-State: open for a gateway that stops while its disk is full.
+State: fixed.
 
 **Found by** the project itself, and listed as a limit in the manual.
 
@@ -27,8 +27,8 @@ Each gateway syncs the key to its file `revoked-keys` before it releases the res
 
 A model review found that a failed write of that file dropped the ids. The gateway now keeps them and retries.
 
-**Open.** The result is still released after a failed write, so a gateway that stops before the retry succeeds has no record. Holding the result would hold every later one, so any trader's revocation would stop a gateway with a full disk.
-Preallocating the file's 8 MiB would close the gap for a full disk, and is not built. `WatermarkSyncerTest.releasedRevocationSurvivesAKillAfterAFailedWrite` is an expected failure.
+The result was still released after a failed write, because holding it would have let any trader's revocation stop a gateway with a full disk. A gateway that stopped before the retry had no record.
+A start now fills the file with zeros up to the highest key id, so a write needs no free space, and a failed write holds the result as one of the witness file does.
 
 **Limit.** If the gateways' disks are lost too, the surviving disks are as if the revocation had never been made. So `restore` sees the same files whether a key was revoked or not, and must accept both the revoked and the valid key or refuse both.
 Refusing revocations while the registry is down would keep a leaked key working. The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
@@ -38,5 +38,6 @@ And the expected failure remained: the revoked id is still valid, so its new sec
 
 **Cost.** Two routes and two tables, whose rows an earlier registry cannot replay. One journal entry for each batch of key changes. After a restore
 of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start. `restore` replays one more log for each that is longer than its source.
+Each gateway needs 8.1 MiB of disk, and does not start if it cannot allocate them. A gateway that cannot write the file releases nothing. On a copy-on-write file system that includes a full disk, as for the witness file.
 
-**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore`, `keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog`, `keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog`, `AccountChangeTest.holdsTheResultOfARevocationUntilTheKeyIsSynced`, `WatermarkSyncerTest.repeatsAFailedWriteOfARevokedKeyWithoutAnotherSyncRequest` and `KeyChangePublisherTest`.
+**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore`, `keyRevokedDuringARegistryOutageStaysRevokedAfterARestore`, `keyRevokedByTheCommandStaysRevokedAfterTheLossOfEveryLog`, `keyRevokedDuringARegistryOutageStaysRevokedAfterTheLossOfEveryLog`, `AccountChangeTest.holdsTheResultOfARevocationUntilTheKeyIsSynced`, `WatermarkSyncerTest.repeatsAFailedWriteOfARevokedKeyWithoutAnotherSyncRequest`, `releasedRevocationSurvivesAKillAfterAFailedWrite`, `preallocatesTheRevocationFileAndKeepsItsKeyIds`, `refusesAStartThatCannotPreallocateTheRevocationFile` and `KeyChangePublisherTest`.

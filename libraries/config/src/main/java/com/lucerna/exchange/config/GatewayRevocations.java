@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
- * The keys whose revocation a gateway has seen, for a restore after the loss of every log. It is a sparse file with one bit for each
+ * The keys whose revocation a gateway has seen, for a restore after the loss of every log. It is a file with one bit for each
  * key id, so it stays below 9 MiB. Each block is a disk sector that holds bits, a flag for earlier damage and a checksum, or only zeros.
  */
 public record GatewayRevocations(Path dataDirectory) {
@@ -22,6 +22,19 @@ public record GatewayRevocations(Path dataDirectory) {
     private static final int CHECKSUM_OFFSET = BLOCK_BYTES - Integer.BYTES;
     private static final int DAMAGE_FLAG_OFFSET = CHECKSUM_OFFSET - 1;
     private static final int IDS_PER_BLOCK = DAMAGE_FLAG_OFFSET * Byte.SIZE;
+
+    /** Extends the file with zeros, so that {@link #addKeyIds} needs no free disk space for an id up to {@code maxKeyId}. */
+    public void preallocateFile(int maxKeyId) throws IOException {
+        long fileBytes = (maxKeyId / IDS_PER_BLOCK + 1L) * BLOCK_BYTES;
+        try (var file = new RandomAccessFile(getFile().toFile(), "rw")) {
+            FileOwners.inheritOwner(getFile());
+            file.seek(file.length());
+            // setLength would leave a hole, which allocates no blocks.
+            file.write(new byte[Math.toIntExact(Math.max(0, fileBytes - file.length()))]);
+            file.getFD().sync();
+        }
+        DurableFiles.syncDirectory(dataDirectory);
+    }
 
     public void addKeyIds(Collection<Integer> keyIds) throws IOException {
         try (var file = new RandomAccessFile(getFile().toFile(), "rw")) {

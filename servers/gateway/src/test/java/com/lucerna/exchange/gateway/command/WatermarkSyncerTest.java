@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.GatewayRevocations;
 import com.lucerna.exchange.config.RestoredGateway;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
+import com.lucerna.exchange.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -115,7 +116,6 @@ class WatermarkSyncerTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb27-restore-revives-revoked-keys", message = "the record of a released revocation")
     void releasedRevocationSurvivesAKillAfterAFailedWrite() throws IOException {
         WatermarkSyncer syncer = startSyncer();
         syncRevocationWithWriteFailure(syncer, 9);
@@ -127,9 +127,34 @@ class WatermarkSyncerTest {
                 .isTrue();
     }
 
+    /** A write that extends the file would fail on a full disk. */
+    @Test
+    void preallocatesTheRevocationFileAndKeepsItsKeyIds() throws IOException {
+        var revocations = new GatewayRevocations(directory);
+        revocations.addKeyIds(List.of(9));
+        WatermarkSyncer syncer = startSyncer();
+        long allocatedBytes = Files.size(revocations.getFile());
+        syncer.getStore().getUnsyncedKeyIds().add(Limits.MAX_ACCOUNT_ID);
+        syncEntry(syncer, WATERMARK);
+        startSyncer();
+
+        assertThat(revocations.getFile()).hasSize(allocatedBytes);
+        assertThat(revocations.listKeyIds()).containsExactly(9, Limits.MAX_ACCOUNT_ID);
+        assertThat(revocations.listDamagedRanges()).isEmpty();
+    }
+
+    @Test
+    void refusesAStartThatCannotPreallocateTheRevocationFile() throws IOException {
+        Files.createDirectory(new GatewayRevocations(directory).getFile());
+
+        assertThatThrownBy(this::startSyncer).hasMessageContainingAll("cannot allocate", "revoked-keys");
+    }
+
     /** A directory at the path of {@code revoked-keys} causes an {@link IOException} during one sync. */
     private void syncRevocationWithWriteFailure(WatermarkSyncer syncer, int keyId) throws IOException {
-        Path path = Files.createDirectory(directory.resolve("revoked-keys"));
+        Path path = directory.resolve("revoked-keys");
+        Files.deleteIfExists(path);
+        Files.createDirectory(path);
         syncer.getStore().getUnsyncedKeyIds().add(keyId);
         syncEntry(syncer, WATERMARK);
         Files.delete(path);
