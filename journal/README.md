@@ -260,7 +260,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [kb20](bugs/kb20-engine-exception-stops-all-operators.md) | fixed | An exception in the engine stops every operator at every restart |
 | [kb23-long-replay](bugs/kb23-long-replay.md) | open | An account's resume of over 131,072 events gets a gap although the operator holds them |
 | [kb25](bugs/kb25-inputs-without-trader-signature.md) | open | Inputs carry no trader's signature |
-| [kb27](bugs/kb27-restore-revives-revoked-keys.md) | open | A restore makes revoked keys valid again |
+| [kb27](bugs/kb27-restore-revives-revoked-keys.md) | fixed | A restore makes revoked keys valid again |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | fixed | A stop order is cancelled with `MARGIN` after a gap in the prices |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |

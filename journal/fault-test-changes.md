@@ -434,3 +434,5 @@ The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster 
 `CollateralReleaseBudgetTest` expected the 4,097th account's order to rest. It now expects `LIMIT_EXCEEDED`, with the same gap and the same largest loss. Its two tests became one.
 
 `ReturningPriceScenarioTest.stopThatIsPlacedBetweenTwoSpikesSeesTheSecond` now also runs with 64 and 96 earlier stops. `queuedPricesDoNotPreventAReturnToVersion5` also has a stop behind the queue. No assertion was removed.
+
+`WatermarkSyncerTest.syncRevocationWithWriteFailure` first deletes `revoked-keys`, which a start now creates. The assertions are the same.
