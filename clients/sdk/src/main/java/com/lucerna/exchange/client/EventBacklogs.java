@@ -18,8 +18,14 @@ final class EventBacklogs {
     /** Limits that multiple, well below the default {@code responseTimeoutMs}. */
     private static final int MAX_WEIGHTED_SLICE_MS = 1_000;
 
-    /** Holds the longest replay that an operator sends by default. Beyond it, a socket is read no faster than its listener. */
+    /** Beyond it, a socket is read no faster than its listener. */
     private static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    /** Beyond it, feeds are paused. The rest of {@link #MAX_QUEUED_BYTES} is for the frames in flight. */
+    private static final int PAUSE_QUEUED_BYTES = MAX_QUEUED_BYTES / 2;
+
+    /** A feed with a smaller backlog is not paused for that of another session. */
+    private static final int MIN_PAUSED_BACKLOG_BYTES = 256 << 10;
 
     /** Sockets that yield this much in one duty cycle probably have more, so reading goes on for up to {@link #SLICE_MS}. */
     private static final int BURST_BYTES = 8 << 10;
@@ -29,14 +35,24 @@ final class EventBacklogs {
         void handleFrame(DirectBuffer buffer, int offset, int length);
     }
 
+    /** Both methods may be called repeatedly. */
+    interface FlowControl {
+        void pauseFeed();
+
+        void resumeFeed();
+    }
+
     /** The frames of one session, in order. */
     final class Backlog {
         private final FrameHandler handler;
+        private final FlowControl flowControl;
         private final ArrayDeque<byte[]> frames = new ArrayDeque<>(0);
+        private long backlogBytes;
         private boolean isScheduled;
 
-        private Backlog(FrameHandler handler) {
+        private Backlog(FrameHandler handler, FlowControl flowControl) {
             this.handler = handler;
+            this.flowControl = flowControl;
         }
 
         /** Delivers the frame at once, unless the listener is behind or the duty cycle has become long. */
@@ -49,10 +65,14 @@ final class EventBacklogs {
             buffer.getBytes(offset, frame);
             frames.add(frame);
             queuedBytes += length;
+            backlogBytes += length;
             cycleBytes += length;
             if (!isScheduled) {
                 isScheduled = true;
                 scheduledBacklogs.add(this);
+            }
+            if (queuedBytes > PAUSE_QUEUED_BYTES && backlogBytes >= MIN_PAUSED_BACKLOG_BYTES) {
+                flowControl.pauseFeed();
             }
             while (queuedBytes > MAX_QUEUED_BYTES && !frames.isEmpty()) {
                 deliverFirstFrame();
@@ -61,14 +81,22 @@ final class EventBacklogs {
 
         /** Discards the frames of a connection that has ended. The next connection resumes after the last one delivered. */
         void discardFrames() {
-            frames.forEach(frame -> queuedBytes -= frame.length);
+            queuedBytes -= backlogBytes;
+            backlogBytes = 0;
             frames.clear();
         }
 
         private void deliverFirstFrame() {
             byte[] frame = frames.remove();
             queuedBytes -= frame.length;
-            handler.handleFrame(new UnsafeBuffer(frame), 0, frame.length);
+            backlogBytes -= frame.length;
+            try {
+                handler.handleFrame(new UnsafeBuffer(frame), 0, frame.length);
+            } finally {
+                if (frames.isEmpty()) {
+                    flowControl.resumeFeed();
+                }
+            }
         }
     }
 
@@ -82,8 +110,8 @@ final class EventBacklogs {
         this.group = group;
     }
 
-    Backlog createBacklog(FrameHandler handler) {
-        return new Backlog(handler);
+    Backlog createBacklog(FrameHandler handler, FlowControl flowControl) {
+        return new Backlog(handler, flowControl);
     }
 
     /** Delivers frames of each backlog in turn, for one slice of time. Returns 1 if there were any. */

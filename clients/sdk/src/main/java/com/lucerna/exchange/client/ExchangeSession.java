@@ -300,7 +300,7 @@ public final class ExchangeSession {
         return clock.getLogTimeMs(group.readClockMs());
     }
 
-    private void scheduleFlush() {
+    void scheduleFlush() {
         if (!isAwaitingReply()) {
             silenceStartMs = group.getNowMs();
         }

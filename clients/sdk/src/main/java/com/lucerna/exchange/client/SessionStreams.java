@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of one session's connection, and the second connection that carries its {@code MARKET} streams. */
-final class SessionStreams {
+final class SessionStreams implements EventBacklogs.FlowControl {
     /** The market data slots of programs count up from the first, so those of this class count down from the last. */
     private static final int LAST_SLOT = 0xFFFF;
 
@@ -36,7 +36,7 @@ final class SessionStreams {
         consumers = new StreamConsumers(
                 listener, (feed, marketId) -> selectSession(feed).endSubscription(feed, marketId));
         subscriptions = new Subscriptions(group.context.codecs, consumers);
-        privateFrames = group.eventBacklogs.createBacklog(this::deliverFrame);
+        privateFrames = group.eventBacklogs.createBacklog(this::deliverFrame, this);
     }
 
     /** Returns the session whose connection carries {@code feed}. */
@@ -106,6 +106,22 @@ final class SessionStreams {
             deliverFrame(buffer, offset, length);
         }
         return true;
+    }
+
+    @Override
+    public void pauseFeed() {
+        Link link = session.getLink();
+        if (link != null && subscriptions.tryPauseAccountFeed(link)) {
+            session.scheduleFlush();
+        }
+    }
+
+    @Override
+    public void resumeFeed() {
+        Link link = session.getLink();
+        if (link != null && subscriptions.tryResumeAccountFeed(link)) {
+            session.scheduleFlush();
+        }
     }
 
     private void deliverFrame(DirectBuffer buffer, int offset, int length) {

@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -135,19 +136,61 @@ final class SlowListenerTest {
 
     @Test
     void readsNoFasterThanTheListenerOnceTheBacklogIsFull() {
-        int frameBytes = 1 << 20;
         int frameCount = 100;
-        for (int index = 1; index <= frameCount; index++) {
-            var frame = new UnsafeBuffer(new byte[frameBytes]);
-            MessageWriter.beginMessage(new BalanceEventEncoder(), frame, 0).sequence(EVENT_COUNT + index);
-            link.deliverBytes(frame, frameBytes);
-        }
+        deliverLargeEvents(frameCount);
         CompletableFuture<Integer> countAtResult = submitCancel().handle((_, _) -> fixture.notifications.size());
         link.deliver(new ResultEncoder(), result -> result.sequence(1));
         fixture.advanceTime(12_000);
 
         assertThat(countAtResult.resultNow()).isGreaterThanOrEqualTo(EVENT_COUNT + frameCount - 64);
         assertThat(fixture.notifications).isEqualTo(listEvents(1, EVENT_COUNT + frameCount));
+    }
+
+    /** A full backlog would make results wait in the socket. */
+    @Test
+    void pausesTheFeedBeforeTheBacklogIsFullAndResumesAfterItsLastEvent() {
+        int lastSequence = EVENT_COUNT + 40;
+        link.takeFrames(SubscribeDecoder.TEMPLATE_ID);
+        deliverLargeEvents(40);
+        fixture.advanceTime(1_000);
+        assertThat(link.takeFrames(UnsubscribeDecoder.TEMPLATE_ID)).hasSize(1);
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).isEmpty();
+
+        fixture.advanceTime(12_000);
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID))
+                .map(frame ->
+                        Messages.wrapDecoder(new SubscribeDecoder(), frame, 0).fromSequence())
+                .containsExactly(lastSequence + 1L);
+        // This event was in flight at the pause, and the resumed subscription repeats it.
+        deliverEvents(link, lastSequence + 1, lastSequence + 1);
+        deliverReply(link, SubscriptionStatus.ACTIVE, lastSequence + 1);
+        deliverEvents(link, lastSequence + 1, lastSequence + 2);
+        fixture.advanceTime(100);
+
+        assertThat(fixture.disconnectReasons).isEmpty();
+        assertThat(fixture.notifications.remove("accepted")).isTrue();
+        assertThat(fixture.notifications).isEqualTo(listEvents(1, lastSequence + 2));
+    }
+
+    @Test
+    void resumesNoPausedFeedAfterAnUnsubscribe() {
+        link.takeFrames(SubscribeDecoder.TEMPLATE_ID);
+        deliverLargeEvents(40);
+        fixture.advanceTime(1_000);
+        session.unsubscribe(FeedKind.ACCOUNT, 0);
+        fixture.advanceTime(12_000);
+
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    /** Delivers events of 1 MiB each, which follow the replay. */
+    private void deliverLargeEvents(int frameCount) {
+        int frameBytes = 1 << 20;
+        for (int index = 1; index <= frameCount; index++) {
+            var frame = new UnsafeBuffer(new byte[frameBytes]);
+            MessageWriter.beginMessage(new BalanceEventEncoder(), frame, 0).sequence(EVENT_COUNT + index);
+            link.deliverBytes(frame, frameBytes);
+        }
     }
 
     private CompletableFuture<CommandResult> submitCancel() {

@@ -44,6 +44,9 @@ public final class Subscriptions {
         /** Events before the reply belong to a subscription that this one replaced. */
         boolean isAwaitingReply = true;
 
+        /** The gateway has been sent an {@code Unsubscribe}. The events that it sent before are still delivered. */
+        boolean isPaused;
+
         StreamState(
                 FeedKind feed,
                 int marketId,
@@ -115,11 +118,36 @@ public final class Subscriptions {
             return;
         }
         if (link != null) {
-            codecs.sendMessage(
-                    link,
-                    codecs.writer.begin(new UnsubscribeEncoder()).feed(feed).marketId(marketId));
+            sendUnsubscribe(link, feed, marketId);
         }
         removed.start.complete(false);
+    }
+
+    private void sendUnsubscribe(Link link, FeedKind feed, int marketId) {
+        codecs.sendMessage(
+                link, codecs.writer.begin(new UnsubscribeEncoder()).feed(feed).marketId(marketId));
+    }
+
+    /** Stops the {@code ACCOUNT} events until {@link #tryResumeAccountFeed}. Returns whether it wrote to {@code link}. */
+    public boolean tryPauseAccountFeed(Link link) {
+        StreamState account = subscriptions.get(computeKey(FeedKind.ACCOUNT, 0));
+        // With nextSequence=0, the reply that names the sequence number to resume from is still to come.
+        if (account == null || account.isPaused || account.nextSequence == 0) {
+            return false;
+        }
+        account.isPaused = true;
+        sendUnsubscribe(link, FeedKind.ACCOUNT, 0);
+        return true;
+    }
+
+    /** Subscribes after the last delivered event, if the feed is paused. Returns whether it wrote to {@code link}. */
+    public boolean tryResumeAccountFeed(Link link) {
+        StreamState account = subscriptions.get(computeKey(FeedKind.ACCOUNT, 0));
+        if (account == null || !account.isPaused) {
+            return false;
+        }
+        sendSubscribe(link, account);
+        return true;
     }
 
     public boolean isEmpty() {
@@ -174,6 +202,7 @@ public final class Subscriptions {
     private void sendSubscribe(Link link, StreamState subscription) {
         currentMarket = null;
         subscription.isAwaitingReply = true;
+        subscription.isPaused = false;
         subscription.subscribeNumber = ++subscribeCount;
         codecs.sendMessage(
                 link,
