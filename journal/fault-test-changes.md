@@ -436,3 +436,5 @@ The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster 
 `ReturningPriceScenarioTest.stopThatIsPlacedBetweenTwoSpikesSeesTheSecond` now also runs with 64 and 96 earlier stops. `queuedPricesDoNotPreventAReturnToVersion5` also has a stop behind the queue. No assertion was removed.
 
 `WatermarkSyncerTest.syncRevocationWithWriteFailure` first deletes `revoked-keys`, which a start now creates. The assertions are the same.
+
+`FeedAgentTest.answersALongReplayOfAnAccountWithAGap` asserted the gap of [kb23](bugs/kb23-long-replay.md), the opposite of `replaysEveryHeldEventOfAnAccount`. It now asserts it for a request that is not a page. `SlowListenerTest.pausesTheFeedBeforeTheBacklogIsFullAndResumesAfterItsLastEvent` covers the delay that the gap prevented.
