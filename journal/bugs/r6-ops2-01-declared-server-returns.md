@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** A query's term is one step above the highest that it finds. The abandoned history had a query from the same disks, so its terms were as high as the new ones, or higher.
 
-**Fix.** A declaration first took its term from the clock. It now [fences the missing servers](r6-cluster2-02-earlier-declaration-outranks-new-history.md).
+**Fix.** After a declaration, the term is at least 2^20 times the clock's milliseconds, which exceeds every term of a history without one. [Earlier declarations](r6-cluster2-02-earlier-declaration-outranks-new-history.md) leave a remainder.
 
 **Cost.** Terms then have 19 digits. A returning gateway still exits while it has released a later position than the new history has.
 
-**Test.** `AbandonedHistoryTest`.
+**Test.** `RecoveryTest.declaredLossTakesATermAboveThoseOfTheAbandonedHistory`.

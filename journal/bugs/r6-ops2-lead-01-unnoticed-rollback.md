@@ -10,9 +10,9 @@ State: open. It is fixed unless the clocks are behind.
 
 **Fix.** A query that lacks a peer takes at least 2^18 times the clock's milliseconds.
 
-**Rejected.** The [fence of a declaration](r6-cluster2-02-earlier-declaration-outranks-new-history.md) at every such query. After two ordinary outages in which different operators were missing, two operators would fence each other, and a majority would refuse orders.
+**Rejected.** A [fence](r6-cluster2-02-earlier-declaration-outranks-new-history.md) of the missing operators at every such query. After two ordinary outages in which different operators were missing, two operators would fence each other, and a majority would refuse orders.
 
-**What stays.** The abandoned history wins if the recovering operator's clock shows a time before that history's last query, or if the terms have the tag of an earlier `declare-lost`, which leaves no room for the clock.
+**What stays.** The abandoned history wins if the recovering operator's clock shows a time before that history's last query, or if an earlier `declare-lost` has raised the terms above this scaled clock.
 
 **Cost.** After a recovery without a peer, terms have 18 digits, and Prometheus rounds the gauge `term` to a multiple of 64.
 

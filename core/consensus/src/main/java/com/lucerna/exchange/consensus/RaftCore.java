@@ -25,7 +25,6 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 public final class RaftCore implements RaftNode {
     private final NodeState state;
     private final Outbox outbox;
-    private final HistoryFence fence;
     private final Recovery recovery;
     private final Election election;
     private final FollowerReplication follower;
@@ -47,8 +46,7 @@ public final class RaftCore implements RaftNode {
             RandomGenerator random) {
         state = new NodeState(config, log, listener, nanoClock, random.nextLong(1, Long.MAX_VALUE));
         outbox = new Outbox(state, transport);
-        fence = new HistoryFence(state);
-        recovery = new Recovery(state, outbox, fence, epochClock, random);
+        recovery = new Recovery(state, outbox, epochClock, random);
         follower = new FollowerReplication(state, outbox);
         leader = new LeaderReplication(state, outbox, transport);
         monitor = new LeadershipMonitor(state, outbox, leader);
@@ -70,7 +68,7 @@ public final class RaftCore implements RaftNode {
             case AppendRequestDecoder.TEMPLATE_ID ->
                 onAppendRequest(peerId, wrap(appendRequest, length), offset + length);
             case AppendReplyDecoder.TEMPLATE_ID -> {
-                if (!isCurrentTerm(peerId, wrap(appendReply, length).term())) {
+                if (!isCurrentTerm(wrap(appendReply, length).term())) {
                     return;
                 }
                 if (state.isLeader()) {
@@ -82,31 +80,27 @@ public final class RaftCore implements RaftNode {
             case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest(peerId, wrap(new VoteRequestDecoder(), length));
             case VoteReplyDecoder.TEMPLATE_ID -> {
                 var reply = wrap(new VoteReplyDecoder(), length);
-                if (isCurrentTerm(peerId, reply.term()) && MessageFields.decodeFlag(reply.isGrantedRaw())) {
+                if (isCurrentTerm(reply.term()) && MessageFields.decodeFlag(reply.isGrantedRaw())) {
                     election.onVoteGranted(peerId, reply.term());
                 }
             }
             case PreVoteReplyDecoder.TEMPLATE_ID -> {
                 var reply = wrap(new PreVoteReplyDecoder(), length);
-                observePeerTerm(peerId, reply.term());
+                state.observeTerm(reply.term());
                 election.onPreVoteReply(peerId, reply.grantedTerm());
             }
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(peerId, wrap(new HeartbeatDecoder(), length));
             case HeartbeatReplyDecoder.TEMPLATE_ID -> {
                 var reply = wrap(new HeartbeatReplyDecoder(), length);
-                if (isCurrentTerm(peerId, reply.term()) && state.isLeader()) {
+                if (isCurrentTerm(reply.term()) && state.isLeader()) {
                     leader.onHeartbeatReply(peerId, reply.incarnation());
                 }
             }
-            case StepDownDecoder.TEMPLATE_ID -> onStepDown(peerId, wrap(new StepDownDecoder(), length));
+            case StepDownDecoder.TEMPLATE_ID -> onStepDown(wrap(new StepDownDecoder(), length));
             case RejoinGrantDecoder.TEMPLATE_ID -> onRejoinGrant(peerId, wrap(new RejoinGrantDecoder(), length));
             case RecoveryRequestDecoder.TEMPLATE_ID -> {
                 var request = wrap(new RecoveryRequestDecoder(), length);
-                if (fence.isPeerLogBehind(peerId) || checkFence(peerId, request.term())) {
-                    recovery.onRequest(peerId, request.term(), request.nonce());
-                } else {
-                    outbox.sendRecoveryReply(peerId, request.nonce(), RecoveryStatus.DECLINED, false);
-                }
+                recovery.onRequest(peerId, request.term(), request.nonce());
             }
             case RecoveryReplyDecoder.TEMPLATE_ID -> onRecoveryReply(peerId, wrap(new RecoveryReplyDecoder(), length));
             default -> throw new MalformedMessageException("unknown Raft message: templateId=" + header.templateId());
@@ -131,29 +125,13 @@ public final class RaftCore implements RaftNode {
     }
 
     /** Adopts {@code term} if it is higher, and returns whether it is now the current one. */
-    private boolean isCurrentTerm(int peerId, long term) {
-        observePeerTerm(peerId, term);
+    private boolean isCurrentTerm(long term) {
+        state.observeTerm(term);
         return term == state.getTerm();
     }
 
-    private void observePeerTerm(int peerId, long term) {
-        if (checkFence(peerId, term)) {
-            state.observeTerm(term);
-        }
-    }
-
-    /** Returns false if {@code term} is fenced, and then asks for the peer's last entry, which can show that it has rejoined. */
-    private boolean checkFence(int peerId, long term) {
-        if (!fence.isPeerTermFenced(peerId, term)) {
-            return true;
-        }
-        fence.exceedTermIfLeader(term);
-        outbox.sendRecoveryRequest(peerId, 0, 0);
-        return false;
-    }
-
     private void onAppendRequest(int peerId, AppendRequestDecoder request, int endOffset) {
-        if (!isCurrentTerm(peerId, request.term())) {
+        if (!isCurrentTerm(request.term())) {
             outbox.sendAppendReply(peerId, 0, AppendStatus.MISMATCH, 0, 0, 0);
             return;
         }
@@ -172,10 +150,7 @@ public final class RaftCore implements RaftNode {
 
     private void onVoteRequest(int peerId, VoteRequestDecoder request) {
         var candidateLast = new LogPosition(request.lastTerm(), request.lastIndex());
-        fence.recordLastEntryTerm(peerId, candidateLast.term());
-        if (!checkFence(peerId, request.term()) || fence.isPeerLogFenced(peerId)) {
-            outbox.sendPreVoteReply(peerId, 0);
-        } else if (MessageFields.decodeFlag(request.isPreVoteRaw())) {
+        if (MessageFields.decodeFlag(request.isPreVoteRaw())) {
             election.onPreVoteRequest(peerId, request.term(), candidateLast);
         } else {
             boolean wasFollowing = state.hasLiveLeader() && !state.isLeader() && state.getLeaderId() != peerId;
@@ -187,8 +162,8 @@ public final class RaftCore implements RaftNode {
         }
     }
 
-    private void onStepDown(int peerId, StepDownDecoder message) {
-        if (!isCurrentTerm(peerId, message.term())) {
+    private void onStepDown(StepDownDecoder message) {
+        if (!isCurrentTerm(message.term())) {
             return;
         }
         if (message.successorId() == state.config.nodeId()) {
@@ -200,7 +175,7 @@ public final class RaftCore implements RaftNode {
     }
 
     private void onRejoinGrant(int peerId, RejoinGrantDecoder grant) {
-        if (isCurrentTerm(peerId, grant.term()) && grant.incarnation() == state.incarnation && !state.isRecovered()) {
+        if (isCurrentTerm(grant.term()) && grant.incarnation() == state.incarnation && !state.isRecovered()) {
             recovery.onRejoinGranted(peerId);
             follower.requireReply();
         }
@@ -365,7 +340,7 @@ public final class RaftCore implements RaftNode {
     @Override
     public void onWitnessReport(
             int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex, boolean hasRecord) {
-
+        state.observeTerm(adoptedTerm);
         recovery.onWitnessReport(witnessId, adoptedTerm, new LogPosition(watermarkTerm, watermarkIndex), hasRecord);
     }
 

@@ -18,21 +18,25 @@ import org.agrona.concurrent.EpochClock;
  */
 final class Recovery {
     /**
+     * A server that was declared lost may return with a history of further queries, which must lose against the new one. The clock
+     * times this factor exceeds their terms, and gains a step in 16 ms on those of an earlier declaration.
+     */
+    private static final long DECLARED_LOSS_TERM_FACTOR = 1 << 20;
+
+    /**
      * A missing peer may return with queries that rollbacks of all other servers have forgotten. The clock times this factor gains a
-     * query's step in 64 ms.
+     * query's step in 64 ms, and stays below the term of a declaration even if the clocks are years apart.
      */
     private static final long MISSING_PEER_TERM_FACTOR = 1 << 18;
 
-    /** The year 2248. It keeps the scaled clock below the terms with a history tag. */
-    private static final long MAX_CLOCK_MS = 1L << 43;
+    /** The year 2109. It keeps a scaled clock from overflowing a term. */
+    private static final long MAX_CLOCK_MS = 1L << 42;
 
     private final NodeState state;
     private final Outbox outbox;
-    private final HistoryFence fence;
     private final EpochClock epochClock;
     private final RandomGenerator random;
     private final int selfMask;
-    private final long[] reportedTerms;
     private final Set<Integer> answeredWitnessIds = new HashSet<>();
 
     /** The witnesses that have reported their terms since this start, whether or not they adopted this node's. */
@@ -64,12 +68,9 @@ final class Recovery {
     /** The peers that the repeated query treats as failed if they report the floor again. */
     private int ignoredPeerMask;
 
-    Recovery(NodeState state, Outbox outbox, HistoryFence fence, EpochClock epochClock, RandomGenerator random) {
+    Recovery(NodeState state, Outbox outbox, EpochClock epochClock, RandomGenerator random) {
         this.state = state;
         this.outbox = outbox;
-        this.fence = fence;
-        reportedTerms = new long[state.config.nodeCount()];
-
         this.epochClock = epochClock;
         this.random = random;
         selfMask = 1 << state.config.nodeId();
@@ -109,7 +110,7 @@ final class Recovery {
             peerIds.stream().filter(missingEvidence.peerIds()::contains).forEach(peerId -> lostPeerMask |= 1 << peerId);
             witnessIds.stream().filter(missingEvidence.witnessIds()::contains).forEach(lostWitnessIds::add);
             if (phase != RecoveryState.REJOINING && hasDeclaredLoss()) {
-                // The term of the running query has no tag for this declaration.
+                // The term of the running query lacks DECLARED_LOSS_TERM_FACTOR.
                 startProbeRound();
             }
         }
@@ -200,16 +201,6 @@ final class Recovery {
 
     void onReply(int peerId, long term, long replyNonce, boolean isDeclined, boolean isPeerIntact, LogPosition last) {
         highestSeenTerm = Math.max(highestSeenTerm, term);
-        reportedTerms[peerId] = term;
-        fence.recordLastEntryTerm(peerId, last.term());
-        if (fence.isPeerTermFenced(peerId, term)) {
-            fence.exceedTermIfLeader(term);
-        } else if (isIntact
-                && !Terms.haveSameTag(term, state.getTerm())
-                && (Terms.getTag(state.getTerm()) != Terms.NO_TAG || fence.isSelfFencedBy(peerId, term))) {
-            // This node has missed a declaration, without whose tag no query of its own can end.
-            state.observeTerm(term);
-        }
         if (phase == RecoveryState.RECOVERED || replyNonce != nonce || isRoundDeclined) {
             return;
         }
@@ -217,9 +208,7 @@ final class Recovery {
             missingEvidence = MissingEvidence.NONE;
             startProbeRound();
             isRoundDeclined = true;
-        } else if (isPeerIntact
-                && !isAnswerFenced(peerId)
-                && ((ignoredPeerMask & (1 << peerId)) == 0 || !last.isAtLeast(peerFloor))) {
+        } else if (isPeerIntact && ((ignoredPeerMask & (1 << peerId)) == 0 || !last.isAtLeast(peerFloor))) {
             answeredMask |= 1 << peerId;
             highestAnswer = highestAnswer.max(last);
             advancePhase();
@@ -227,19 +216,8 @@ final class Recovery {
     }
 
     void onWitnessReport(int witnessId, long adoptedTerm, LogPosition watermark, boolean hasRecord) {
-        highestSeenTerm = Math.max(highestSeenTerm, Math.max(adoptedTerm, watermark.term()));
-        fence.recordWatermarkTerm(witnessId, watermark.term());
-        if (fence.isWitnessTermFenced(adoptedTerm)) {
-            fence.exceedTermIfLeader(adoptedTerm);
-        } else {
-            state.observeTerm(adoptedTerm);
-        }
-        if (fence.isWitnessTermFenced(watermark.term())) {
-            fence.exceedTermIfLeader(watermark.term());
-            reportedWitnessIds.remove(witnessId);
-            return;
-        }
         state.recordWitnessedPosition(watermark);
+        highestSeenTerm = Math.max(highestSeenTerm, Math.max(adoptedTerm, watermark.term()));
         // A witness that has lost its disk looks like a new one, and only a cluster without entries expects that.
         if (!hasRecord && !highestAnswer.max(state.getLastPosition()).equals(LogPosition.ZERO)) {
             reportedWitnessIds.remove(witnessId);
@@ -255,11 +233,6 @@ final class Recovery {
     }
 
     private void advancePhase() {
-        for (int peerId = 0; peerId < reportedTerms.length; peerId++) {
-            if (peerId != state.config.nodeId() && isAnswerFenced(peerId)) {
-                answeredMask &= ~(1 << peerId);
-            }
-        }
         if (!state.isMajority(answeredMask) || state.listener.isMembershipOutdated()) {
             return;
         }
@@ -282,28 +255,13 @@ final class Recovery {
         }
     }
 
-    private boolean isAnswerFenced(int peerId) {
-        return fence.isPeerLogFenced(peerId) || fence.isSelfFencedBy(peerId, reportedTerms[peerId]);
-    }
-
     private long computeQueryTerm() {
-        long highestTerm = Math.max(highestSeenTerm, state.getTerm());
-        int missingMask = ~answeredMask & ((1 << reportedTerms.length) - 1);
-        if (hasDeclaredLoss()) {
-            return Terms.computeNextTerm(highestTerm, Terms.createTag(missingMask, random));
-        }
-        if (Terms.getTag(highestTerm) == Terms.NO_TAG) {
-            // Earlier releases took this term from the clock, and their witnesses forgot it at a restart.
-            long scale = missingMask == 0 ? 1 : MISSING_PEER_TERM_FACTOR;
-            return Math.max(highestTerm + RaftNode.QUERY_TERM_STEP, scale * Math.min(epochClock.time(), MAX_CLOCK_MS));
-        }
-        long inheritedTerm = state.getTerm();
-        for (int peerId = 0; peerId < reportedTerms.length; peerId++) {
-            if ((missingMask & (1 << peerId)) == 0 && !fence.isPeerTermFenced(peerId, reportedTerms[peerId])) {
-                inheritedTerm = Math.max(inheritedTerm, reportedTerms[peerId]);
-            }
-        }
-        return Terms.computeNextTerm(highestTerm, Terms.getTag(inheritedTerm));
+        boolean isPeerMissing = Integer.bitCount(answeredMask) < state.config.nodeCount();
+        // Earlier releases took this term from the clock, and their witnesses forgot it at a restart.
+        long scale = hasDeclaredLoss() ? DECLARED_LOSS_TERM_FACTOR : isPeerMissing ? MISSING_PEER_TERM_FACTOR : 1;
+        return Math.max(
+                Math.max(highestSeenTerm, state.getTerm()) + RaftNode.QUERY_TERM_STEP,
+                scale * Math.min(epochClock.time(), MAX_CLOCK_MS));
     }
 
     /** Returns whether all peers or all witnesses have answered or are declared lost, and records those that have not. */

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,26 +46,9 @@ class AbandonedHistoryTest {
         oldEntryCount = cluster.releasedEntries.size();
     }
 
-    private void crashAllNodes() {
-        IntStream.range(0, cluster.nodes.length).forEach(cluster::crash);
-        // A message in flight would reveal its term.
-        cluster.run(100);
-    }
-
     private void restartAllNodes() {
-        crashAllNodes();
+        cluster.crashAllNodes();
         IntStream.range(0, cluster.nodes.length).forEach(cluster::start);
-    }
-
-    /** Starts {@code nodeIds} without a witness, declares the other nodes lost, and commits entries. */
-    private void recoverWithDeclaration(List<Integer> nodeIds) {
-        cluster.isWitnessReachable = false;
-        nodeIds.forEach(cluster::start);
-        cluster.run(5000);
-        Set<Integer> allIds = IntStream.range(0, cluster.nodes.length).boxed().collect(Collectors.toSet());
-        nodeIds.forEach(nodeId -> cluster.getRaft(nodeId).declareLost(allIds, Set.of()));
-        cluster.commitEntries(50);
-        cluster.isWitnessReachable = true;
     }
 
     private void rollBackMajorityAndWitness(long clockOffsetMs) {
@@ -90,22 +71,38 @@ class AbandonedHistoryTest {
         cluster.run(3000);
         cluster.commitEntries(1);
         cluster.waitUntilConverged();
-        for (TestCluster.Node node : cluster.nodes) {
-            cluster.checkLog(node);
-        }
+        cluster.checkRunningLogs();
     }
 
-    /** The abandoned history has three declarations, so its terms are the higher ones. The clocks are a day behind. */
     @ParameterizedTest
     @EnumSource
     void declaredNodeErasesNoLaterEntry(Return kind) {
+        assertDeclaredNodeErasesNoLaterEntry(kind, 3, 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void firstDeclaredNodeErasesNoLaterEntryWithClocksThatAreBehind(Return kind) {
+        assertDeclaredNodeErasesNoLaterEntry(kind, 0, -DAY_MS);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-cluster2-02-earlier-declaration-outranks-new-history",
+            message = "released entry differs")
+    void declaredNodeErasesNoLaterEntryWithClocksThatAreBehind() {
+        assertDeclaredNodeErasesNoLaterEntry(Return.AT_A_RESTART_OF_ALL, 3, -DAY_MS);
+    }
+
+    /** The abandoned history has {@code declarationCount} declarations. The one that abandons it has {@code clockOffsetMs}. */
+    private void assertDeclaredNodeErasesNoLaterEntry(Return kind, int declarationCount, long clockOffsetMs) {
         for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
             startCluster(seed < SEED_COUNT ? 3 : 5, seed);
-            for (int count = 0; count < 3; count++) {
-                crashAllNodes();
-                // With an odd seed, each history fences a node of the other's majority.
+            for (int count = 0; count < declarationCount; count++) {
+                cluster.crashAllNodes();
+                // With an odd seed, each history declares a node of the other's majority lost.
                 int firstId = seed % 2;
-                recoverWithDeclaration(
+                cluster.recoverWithDeclaration(
                         majorityIds.stream().map(nodeId -> nodeId + firstId).toList());
             }
             restartAllNodes();
@@ -119,8 +116,8 @@ class AbandonedHistoryTest {
             } else {
                 minorityIds.forEach(cluster::crash);
             }
-            rollBackMajorityAndWitness(-DAY_MS);
-            recoverWithDeclaration(majorityIds);
+            rollBackMajorityAndWitness(clockOffsetMs);
+            cluster.recoverWithDeclaration(majorityIds);
 
             returnMinority(kind);
 
@@ -145,10 +142,6 @@ class AbandonedHistoryTest {
             case BESIDE_AN_EMPTY_DISK -> {
                 restartAllNodes();
                 cluster.restart(0, new MemoryLog(DiskCondition.EMPTY));
-                cluster.run(3000);
-                // The fenced nodes count as empty too, so no majority of intact disks is left.
-                assertThat(cluster.findLeader()).isEqualTo(RaftNode.NO_NODE);
-                cluster.restart(0, cluster.nodes[1].log.copyDurableState());
             }
             case BESIDE_A_ROLLED_BACK_DISK -> {
                 restartAllNodes();
@@ -163,19 +156,74 @@ class AbandonedHistoryTest {
     void declaredNodeFormsAMajorityAfterItsReturn(boolean hasRejoined) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             startCluster(3, seed);
-            crashAllNodes();
-            recoverWithDeclaration(majorityIds);
+            cluster.crashAllNodes();
+            cluster.recoverWithDeclaration(majorityIds);
             if (hasRejoined) {
                 cluster.start(2);
             }
             cluster.waitUntilConverged();
-            crashAllNodes();
+            cluster.crashAllNodes();
 
-            recoverWithDeclaration(List.of(1, 2));
+            cluster.recoverWithDeclaration(List.of(1, 2));
             cluster.start(0);
 
             assertAllNodesHaveTheReleasedEntries();
         }
+    }
+
+    /** Both declarations lose nothing, and each names a node of the last majority. */
+    @Test
+    void twoDeclaredNodesFormAMajorityWithoutTheThird() {
+        startCluster(3, 1);
+        declareAndRejoin(List.of(0, 1), 2);
+        cluster.recoverWithDeclaration(List.of(1, 2));
+
+        cluster.crash(1);
+        // A message in flight would reveal the term of node 1.
+        cluster.run(100);
+        cluster.start(0);
+
+        assertAllNodesHaveTheReleasedEntries();
+    }
+
+    /** Only node 1 has the last entries. It was missing at the last declaration that the other disks know. */
+    @Test
+    void rollbackToBetweenTwoDeclarationsLosesNoEntryOfAnAnsweringNode() {
+        startCluster(3, 1);
+        declareAndRejoin(List.of(0, 2), 1);
+        MemoryLog oldDisk = cluster.nodes[0].log.copyDurableState();
+        int entryCount = cluster.releasedEntries.size();
+        cluster.recoverWithDeclaration(List.of(0, 1));
+        cluster.crashAllNodes();
+        cluster.nodes[0].log = oldDisk;
+        cluster.limitWitness(entryCount);
+
+        restartAllNodes();
+
+        assertAllNodesHaveTheReleasedEntries();
+    }
+
+    /** The witness was missing at the second declaration, so its watermark has a term of the first. */
+    @Test
+    void witnessThatMissedADeclarationIsEvidence() {
+        startCluster(3, 1);
+        declareAndRejoin(List.of(0, 1), 2);
+        int entryCount = cluster.releasedEntries.size();
+        cluster.recoverWithDeclaration(List.of(1, 2));
+        cluster.crashAllNodes();
+        cluster.limitWitness(entryCount);
+
+        List.of(1, 2).forEach(cluster::start);
+
+        assertAllNodesHaveTheReleasedEntries();
+    }
+
+    private void declareAndRejoin(List<Integer> nodeIds, int missingId) {
+        cluster.crashAllNodes();
+        cluster.recoverWithDeclaration(nodeIds);
+        cluster.start(missingId);
+        cluster.waitUntilConverged();
+        cluster.crashAllNodes();
     }
 
     @Test
@@ -192,7 +240,7 @@ class AbandonedHistoryTest {
     private void assertUnnoticedRollbackLosesNoLaterEntry(long clockOffsetMs) {
         startCluster(3, 1);
         for (int count = 0; count < 3; count++) {
-            crashAllNodes();
+            cluster.crashAllNodes();
             majorityIds.forEach(cluster::start);
             cluster.commitEntries(100);
         }

@@ -12,6 +12,8 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -63,6 +65,7 @@ final class TestCluster {
     private long messageCount;
     private long proposalCount;
     private long witnessTerm;
+    private int maxWitnessedIndex = Integer.MAX_VALUE;
 
     TestCluster(int nodeCount, long seed) {
         random = new SplittableRandom(seed);
@@ -165,6 +168,12 @@ final class TestCluster {
     void rollBackWitness(int entryCount) {
         abandonedTerm = releasedEntries.getLast().term();
         releasedEntries.subList(entryCount, releasedEntries.size()).clear();
+        witnessTerm = 0;
+    }
+
+    /** Rolls the witness back to {@code entryCount} until the next release. The later entries stay released. */
+    void limitWitness(int entryCount) {
+        maxWitnessedIndex = entryCount;
         witnessTerm = 0;
     }
 
@@ -287,9 +296,11 @@ final class TestCluster {
         Long queryTerm = witnessQueries.remove(nodeId);
         if (queryTerm != null && isWitnessReachable && (witnessCutMask & (1 << nodeId)) == 0) {
             witnessTerm = Math.max(witnessTerm, queryTerm);
-            long watermarkTerm =
-                    releasedEntries.isEmpty() ? 0 : releasedEntries.getLast().term();
-            node.raft.onWitnessReport(0, witnessTerm, watermarkTerm, releasedEntries.size(), true);
+            int watermarkIndex = Math.min(releasedEntries.size(), maxWitnessedIndex);
+            long watermarkTerm = watermarkIndex == 0
+                    ? 0
+                    : releasedEntries.get(watermarkIndex - 1).term();
+            node.raft.onWitnessReport(0, witnessTerm, watermarkTerm, watermarkIndex, true);
         }
         long snapshotIndex = node.raft.getRequiredSnapshotIndex();
         if (snapshotIndex > 0 && snapshotIndex <= releasedEntries.size()) {
@@ -308,6 +319,7 @@ final class TestCluster {
                 && raft.getTerm() != abandonedTerm;
         while (isReleasing && releasedEntries.size() < commitIndex) {
             releasedEntries.add(node.log.getEntry(releasedEntries.size() + 1L));
+            maxWitnessedIndex = Integer.MAX_VALUE;
         }
         // After a rollback, a node may hold committed entries that were never released and are revoked later.
         if (!hasRolledBackDisk) {
@@ -324,6 +336,27 @@ final class TestCluster {
                 checkLog(node);
             }
         }
+    }
+
+    void checkRunningLogs() {
+        Arrays.stream(nodes).filter(node -> node.raft != null).forEach(this::checkLog);
+    }
+
+    /** Starts {@code nodeIds} without a witness, declares the other nodes lost, and commits entries. */
+    void recoverWithDeclaration(List<Integer> nodeIds) {
+        isWitnessReachable = false;
+        nodeIds.forEach(this::start);
+        run(5000);
+        Set<Integer> allIds = IntStream.range(0, nodes.length).boxed().collect(Collectors.toSet());
+        nodeIds.forEach(nodeId -> getRaft(nodeId).declareLost(allIds, Set.of()));
+        commitEntries(50);
+        isWitnessReachable = true;
+    }
+
+    void crashAllNodes() {
+        IntStream.range(0, nodes.length).forEach(this::crash);
+        // A message in flight would reveal its term.
+        run(100);
     }
 
     void checkLog(Node node) {
