@@ -282,7 +282,8 @@
   </sbe:message>
   <!-- MassCancel of both sides of one market, for a client without sequence numbers. The account keeps callId for 10 minutes. A
        command with a kept callId that executes after repeatDeadlineMs cancels nothing, and is ALREADY_EXISTS. isDryRun keeps callId
-       and cancels nothing. The Result value is the number of selected orders that were open. -->
+       and cancels nothing. The Result value is the number of selected orders that were open. With ALREADY_EXISTS, its orderId is
+       the exchange's last order id before the first command with callId. -->
   <sbe:message name="MassCancelOnce" id="66" sinceVersion="5">
     <field name="callId" id="1" type="int64"/>
     <field name="repeatDeadlineMs" id="2" type="int64"/>

@@ -62,6 +62,17 @@ final class MassCancelOnceTest extends ScenarioSupport {
     }
 
     @Test
+    void lateRepeatNamesTheLastOrderIdBeforeTheFirstCommand() {
+        long orderId = placeSellStop(A, 1, 90).orderId();
+        sendCancel(A, 7, 0, false, true);
+        assertThat(placeSellStop(A, 1, 90).orderId()).isGreaterThan(orderId);
+
+        ResultDecoder result = driver.sendCommand(A, QuoteMessages.encodeCancelOnce(7, 0, 1, false, true));
+
+        assertThat(result.orderId()).isEqualTo(orderId);
+    }
+
+    @Test
     void callIdSurvivesAReturnToRulesVersion5() {
         sendCancel(A, 7, 0, false, false);
         executor.setRulesVersion(RulesVersion.V5);

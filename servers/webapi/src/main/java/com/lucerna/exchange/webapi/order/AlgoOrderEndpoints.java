@@ -123,7 +123,7 @@ public final class AlgoOrderEndpoints {
                         .toList())
                 .thenCompose(stops -> new CancelAllCall(
                                 account, "algoOpenOrders", parameters, orders.getMarketId(scope))
-                        .recordCall(stops.size())
+                        .recordCall(stops)
                         .thenCompose(_ -> ticket.submitInOrder(() -> Futures.collectAll(stops.stream()
                                 .map(order -> tryCancel(account, parameters, order))
                                 .toList()))))

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.Hmac;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
@@ -14,11 +15,12 @@ import com.lucerna.exchange.webapi.call.ReceiveWindow;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One attempt of a cancel of all orders or stops. A late repeat of a signature cancels nothing, because its client may have
- * placed orders after another attempt's reply. Nor does an attempt after its receive window. Both succeed only if no selected order is open.
+ * One attempt of a cancel of all orders or stops. A late repeat of a signature cancels no order that is newer than the first attempt,
+ * because its client may have placed it after a reply. An attempt after its receive window cancels nothing. Both succeed only if no selected order stays open.
  */
 final class CancelAllCall {
     /** Earlier rules keep no call ids, so each attempt within the receive window executes. */
@@ -63,14 +65,21 @@ final class CancelAllCall {
                 }));
     }
 
-    /** Fails unless this attempt may cancel the {@code orderCount} orders that it has read before. */
-    CompletableFuture<?> recordCall(int orderCount) {
+    /**
+     * Fails unless this attempt may cancel the {@code orders} that it has read before. A late repeat may if they all precede the
+     * first attempt, which can have ended between its record and its cancels.
+     */
+    CompletableFuture<?> recordCall(List<OrderState> orders) {
         return account.matchingCommands
                 .checkSupport(MIN_RULES_VERSION)
                 .thenCompose(isSupported -> isSupported
                         ? submitCommand(/* sparesStops= */ false, /* isDryRun= */ true)
-                                .thenApply(result ->
-                                        checkResult(result, orderCount).isOk())
+                                .thenApply(result -> checkResult(
+                                                result,
+                                                orders.stream().anyMatch(order -> order.orderId() > result.orderId())
+                                                        ? orders.size()
+                                                        : 0)
+                                        .isOk())
                         : completedFuture(true));
     }
 
@@ -86,7 +95,8 @@ final class CancelAllCall {
         if (orderCount > 0) {
             throw new ApiException(
                     ApiException.BAD_TIMESTAMP,
-                    "A call with this signature has executed, so this attempt cancelled nothing. " + orderCount
+                    "Orders were placed after an earlier call with this signature, so this attempt cancelled nothing. "
+                            + orderCount
                             + " orders are open. To cancel them, sign the call with a timestamp other than "
                             + window.timestampMs() + ".");
         }

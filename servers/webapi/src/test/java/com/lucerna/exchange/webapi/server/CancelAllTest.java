@@ -55,7 +55,7 @@ class CancelAllTest {
 
         try (var other = new WebFixture()) {
             other.shard.orders.rulesVersion = 6;
-            other.shard.orders.cancelCallIds.addAll(orders.cancelCallIds);
+            other.shard.orders.lastOrderIdsByCallId.putAll(orders.lastOrderIdsByCallId);
             other.shard.orders.logTimeMs = fixture.nowMs + 2_000;
             other.shard.orders.addOrder(1, "later", 5, 9);
 
@@ -76,6 +76,20 @@ class CancelAllTest {
         advanceClock(delayMs);
 
         assertThat(connection.call(request).body()).isEqualTo(firstReply.body());
+        assertThat(orders.effects).containsExactly("cancel a");
+    }
+
+    /** The first attempt of a cancel of all stops ends between the record of its call id and its cancels. */
+    @Test
+    void resendCompletesAnInterruptedAttempt() throws Exception {
+        orders.addOrder(1, "a", 5, 9);
+        String request = fixture.signRequest("DELETE", path, "symbol=M1");
+        orders.isDryRunResultDiscarded = true;
+        connection.call(request);
+        orders.isDryRunResultDiscarded = false;
+        advanceClock(2_000);
+
+        assertThat(connection.call(request).status()).isEqualTo(200);
         assertThat(orders.effects).containsExactly("cancel a");
     }
 

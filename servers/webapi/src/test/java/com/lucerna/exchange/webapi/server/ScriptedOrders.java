@@ -28,8 +28,8 @@ import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -58,7 +58,10 @@ final class ScriptedOrders {
     /** The nonce of each owner request that executed. */
     final List<Long> ownerNonces = new CopyOnWriteArrayList<>();
 
-    final Set<Long> cancelCallIds = ConcurrentHashMap.newKeySet();
+    final Map<Long, Long> lastOrderIdsByCallId = new ConcurrentHashMap<>();
+
+    /** Whether a dry run of {@code MassCancelOnce} is recorded, but its result does not let the call continue. */
+    volatile boolean isDryRunResultDiscarded;
 
     volatile long logTimeMs;
     volatile boolean rejectsAmendOfStop;
@@ -169,8 +172,11 @@ final class ScriptedOrders {
                 .filter(order -> order.status != OrderStatus.CANCELLED && order.marketId == command.marketId())
                 .toList();
         result.value(open.size());
-        if (!cancelCallIds.add(command.callId()) && logTimeMs > command.repeatDeadlineMs()) {
-            result.code(ResultCode.ALREADY_EXISTS);
+        Long lastOrderId = lastOrderIdsByCallId.putIfAbsent(command.callId(), (long) orders.size());
+        if (lastOrderId != null && logTimeMs > command.repeatDeadlineMs()) {
+            result.code(ResultCode.ALREADY_EXISTS).orderId(lastOrderId);
+        } else if (command.isDryRun() == Flag.YES && isDryRunResultDiscarded) {
+            result.code(ResultCode.RESULT_DISCARDED);
         } else if (command.isDryRun() == Flag.NO) {
             open.forEach(order -> changeOrder(order.orderId, "", "cancel", OrderStatus.CANCELLED, result));
         }

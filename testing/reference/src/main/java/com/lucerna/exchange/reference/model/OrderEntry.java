@@ -452,9 +452,10 @@ final class OrderEntry {
         Market market = state.getMarket(command.marketId());
         var key = new IdempotencyEntries.TransferKey(
                 account.id, "mass cancel", " " + (command.callId() | Long.MIN_VALUE));
-        boolean isKnown = idempotency.findTransfer(key, "").isPresent();
+        Optional<Outcome> firstOutcome = idempotency.findTransfer(key, "");
+        boolean isKnown = firstOutcome.isPresent();
         if (!isKnown && !state.hasMemoryPressure && idempotency.hasRoomForTransfer(account, false)) {
-            idempotency.addTransfer(key, "", Outcome.createFromCode(ResultCode.OK, 0), false);
+            idempotency.addTransfer(key, "", Outcome.createFromCode(ResultCode.OK, state.lastOrderId), false);
         }
         boolean isLateRepeat = isKnown && state.nowMs > command.repeatDeadlineMs();
         boolean sparesStops = command.sparesStops() == Flag.YES;
@@ -462,11 +463,12 @@ final class OrderEntry {
             return massCancelOrders(account, market.id, SideFilter.BOTH, sparesStops);
         }
         return Outcome.createFromCode(
-                isLateRepeat ? ResultCode.ALREADY_EXISTS : ResultCode.OK,
-                account.findHeldOrders()
-                        .filter(order -> !order.isVoided && order.market.id == market.id)
-                        .filter(order -> !sparesStops || order.triggerKind == TriggerKind.NONE)
-                        .count());
+                        isLateRepeat ? ResultCode.ALREADY_EXISTS : ResultCode.OK,
+                        account.findHeldOrders()
+                                .filter(order -> !order.isVoided && order.market.id == market.id)
+                                .filter(order -> !sparesStops || order.triggerKind == TriggerKind.NONE)
+                                .count())
+                .withOrderId(isLateRepeat ? firstOutcome.orElseThrow().value() : 0);
     }
 
     /** Returns the live markets that have queued prices. */

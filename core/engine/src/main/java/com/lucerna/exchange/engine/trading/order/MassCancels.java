@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading.order;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.IdempotencyTable.TransferKey;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OpenOrders;
@@ -52,11 +53,16 @@ public final class MassCancels {
             return ResultCode.UNKNOWN_MARKET;
         }
         var key = new TransferKey(accountId, MassCancelOnceDecoder.TEMPLATE_ID, command.callId());
-        boolean isKnown = state.idempotency.findTransfer(key) != Table.NO_RECORD;
+        long entry = state.idempotency.findTransfer(key);
+        boolean isKnown = entry != Table.NO_RECORD;
         if (!isKnown && !state.hasMemoryPressure && state.idempotency.hasRoomForTransfer(accountId, false, false)) {
-            state.idempotency.addTransfer(key, 0, ResultCode.OK, 0, /* isPermanent= */ false);
+            long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(state.global);
+            state.idempotency.addTransfer(key, 0, ResultCode.OK, lastOrderId, /* isPermanent= */ false);
         }
         boolean isLateRepeat = isKnown && RuleClocks.getLatestMs(state.global) > command.repeatDeadlineMs();
+        if (isLateRepeat) {
+            result.setOrderId(IdempotencyRecord.TRANSFER_NUMBER.get(entry));
+        }
         boolean sparesStops = command.sparesStops() == Flag.YES;
         if (isLateRepeat || command.isDryRun() == Flag.YES) {
             long position = state.marginSettings.getTradingPosition(accountId, command.marketId());
