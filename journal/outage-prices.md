@@ -41,11 +41,14 @@ Four pairs of wishes conflict. In each proof, two histories have the same inputs
 | Liquidate no solvent hedger; allow no deficit without a gap | Market 2 is stale and market 1 falls in small steps. Market 2 then resumes equally lower, or unchanged. Keeping the long up to a negative equity is required in the first history, and leaves a deficit in the second | No deficit. The hedger loses a position at a current price, and no third party pays |
 | Collect no haircut for an apparent deficit; let no winner escape one | Market 1 gaps, and the same two endings follow. A haircut is wrong in the first. Without one, the winner in the second loses its gain to an accomplice, or all gains stay held without a time limit | Collect at once. Only a refund could serve both, and none is built |
 | Delay nothing for another market's price; make the order of reports irrelevant | Market 1 has reported, and market 2 reports later or never. If it never does, a stop in market 1 must take the bid now. If it does, the bid may be due to an order that depends on both prices | Stops fire, since their owners could send the same order themselves. The scan waits, since it moves third parties' money |
-| Fire a stop beside a halted position; pass none of that position's collateral on | The best bid is below the index, and is an honest maker's or an accomplice's | Fire within a tenth of the freed margin. A blocked stop costs that collateral far more when the fall continues |
+| Fire a stop beside a halted position; pass none of that position's collateral on | The best bid is below the index, and is an honest maker's or an accomplice's | Fire within a tenth of the freed margin, and above the halted position's maintenance margin. A blocked stop costs that collateral far more when the fall continues |
 
-The remaining deferral is the longest that is safe. Below the live positions' maintenance margin, a move within that rate leaves a deficit. Below the stale positions' margin, their resumption within that rate does.
+A model tester read the proofs. The second leaves a refund possible. The third covers stops, but not the scan's pause for a halted market or for one without open interest.
 
-`StaleMarkPropertyTest` checks the outcomes with a halt, a dead source and two kinds of outage: a coalition gains nothing without a gap and only the cap with one, and bystanders' equities are exact.
+A deferral for hedges remained at first, and this file called it the longest that is safe. [That was wrong](bugs/r6-money3-01-deferred-hedge-draws-fund-without-gap.md): the live and the stale positions each move once before the account is flat,
+so only the whole maintenance margin covers both. No deferral is left, and no close may spend the stale positions' maintenance margin.
+
+`StaleMarkPropertyTest` checks the outcomes with a halt, a dead source and two kinds of outage: moves of up to 4.99% at a maintenance rate of 5% leave no deficit, a coalition gains only the cap from a gap, and bystanders' equities are exact.
 
 ### Leads from a review of the first fix
 

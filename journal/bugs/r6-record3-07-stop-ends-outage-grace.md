@@ -6,8 +6,8 @@ A model tester found it under random load, on real processes. After an outage an
 
 **Cause.** The scan reached the account before its stop, and checked the grace period at that negative equity. After it had fired the stop itself, it checked only the maintenance margin.
 
-**Fix.** One predicate covers the grace period and a stale hedge, and the scan checks it before and after the stops.
+**Fix.** The scan checks the grace period before and after the stops.
 
 **Cost.** One more visit of such an account.
 
-**Tests.** `StaleMarkScenarioTest.stopThatRestoresSolvencyKeepsTheGracePeriod` and `stopThatRestoresTheMarginOfEachSideDefersTheLiquidation`.
+**Test.** `StaleMarkScenarioTest.stopThatRestoresSolvencyKeepsTheGracePeriod`.

@@ -8,6 +8,6 @@ A model tester showed it on real processes, in the first fix of [stale marks](r6
 
 **Fix.** Every deficit is a claim at once, and only its payment waits. A first version also deferred its haircut, which [emptied the fund](r6-rules2-06-provisional-deficit-cuts-bystander.md).
 
-**Cost.** A deficit that never existed keeps its draw for a window, if the account has left that market.
+**Cost.** If several markets drew for a deficit that never existed, [only one gets its draw back](r6-money3-02-held-reserve-pays-beyond-cap.md).
 
 **Tests.** `StaleMarkScenarioTest.provisionalDeficitIsChargedToTheMarketOfTheGap` and `deficitThatNeverExistedCostsTheFundNothing`.

@@ -12,7 +12,7 @@ A stop-loss did not help: it stayed untriggered from 97 to 60, with a bid one ti
 **Failed attempt.** With that allowance for every order, two tests of [kb04](kb04-margin-passed-beside-stale-position.md) and the steered basis failed. Only stops have it.
 
 **Cost.** A solvent hedger's live side is liquidated earlier. Through a stop, an account can pass a tenth of kb04's amount to an accomplice, once: 0.5% of the live notional at a margin rate of 10%.
-That costs others only if the halted market then gaps beyond the account's equity. A stop still waits if the best price is worse than that.
+It [must leave the halted position's maintenance margin](r6-money3-01-deferred-hedge-draws-fund-without-gap.md), so it costs others only if the halted market then gaps. A stop still waits if the best price is worse than that.
 
 **Tests.** `StaleMarkScenarioTest.ownerOfOppositeHedgesGainsNothingDuringAHalt`, `stopLossFiresBesideALargeHaltedPosition` and `stopBesideAHaltedPositionLosesAtMostATenthOfTheFreedMargin`,
 and `StaleMarkPropertyTest.coalitionGainsNothingWithoutAGap`.

@@ -20,7 +20,7 @@ The empty fund and the smaller haircut of market 3's winner were new in version 
 **Cause.** By reading, it comes from the fix that [makes every deficit a claim at once](r6-rules2-01-halted-position-moves-deficit-to-other-market.md). The provisional deficit is charged to market 1, as a draw and an excess.
 The reserve is shared, and the shortfall omits the whole provisional deficit, so market 1's draw pays market 3's claim. The excess makes market 1 one of the gap's markets, so its winners pay for market 3's shortfall.
 
-**Fix.** No deficit is provisional any more, so each is covered before the next gap, and no draw pays another market's claim.
+**Fix.** No deficit is provisional any more, so each is covered before the next gap. A gap in the halted market itself [needed another fix](r6-money3-02-held-reserve-pays-beyond-cap.md).
 
 **What remains.** The bystander is the winner of a real gap in market 1, and pays for a deficit that the reopening ends. The fund keeps that money. This is [the remainder of the older bug](r6-k04-stale-mark-liquidates-hedged-account.md), which needs a refund.
 

@@ -138,6 +138,7 @@ final class GainHoldScenarioTest extends ScenarioSupport {
         placeOrder(B, Side.BUY, 1000, 89.38);
         driver.advanceTime(5000);
         reportPrice(1, 93);
+        reportPrice(2, 100);
         assertThat(placeOrder(LAST, Side.SELL, 1000, 89.38).filledLots()).isZero();
         placeOrder(B, Side.BUY, 1000, 89.39);
         assertThat(placeOrder(LAST, Side.SELL, 1000, 89.39).filledLots()).isEqualTo(1000);

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Who pays a deficit, and when, while a mark is stale. The fund has 2,000, so each of three markets may draw 1,000. */
 final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
@@ -51,6 +53,49 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
     void hedgeInOpenMarketsChangesNoPayerOfAnotherMarketsGap() {
         gapBesideAHedge(MarketMode.OPEN);
         checkPayersOfTheGap();
+    }
+
+    /** The scan visits the accounts by id. With lots in market 3, two markets draw for the hedger. */
+    @ParameterizedTest
+    @CsvSource({"6, 7, 0", "7, 6, 0", "6, 7, 40", "7, 6, 40"})
+    void coverOfAnEndedDeficitPaysNothingOfTheHaltedMarketsGap(int hedgerId, int loserId, int thirdMarketLots) {
+        gapInHaltedMarket(hedgerId, loserId, thirdMarketLots, /* haltDurationMs= */ 0);
+
+        assertThat(getCash(FUND)).as("fund after a draw of its cap").isEqualTo(convertToCash(1_000));
+        assertThat(getCash(loserId)).isZero();
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 7", "7, 6"})
+    void coverWhoseDrawHasExpiredPaysNothingOfTheHaltedMarketsGap(int hedgerId, int loserId) {
+        gapInHaltedMarket(hedgerId, loserId, /* thirdMarketLots= */ 0, /* haltDurationMs= */ 90_000_000);
+
+        assertThat(getCash(FUND)).as("fund after a draw within its cap").isGreaterThanOrEqualTo(convertToCash(1_000));
+        assertThat(getCash(loserId)).isZero();
+    }
+
+    /** All indexes fall by 30% while market 2 is halted. The hedger appears to lack 1,000, and the loser really lacks 4,000. */
+    private void gapInHaltedMarket(int hedgerId, int loserId, int thirdMarketLots, long haltDurationMs) {
+        createTrader(hedgerId, 2_000);
+        createTrader(loserId, 2_000);
+        executeTrade(1, hedgerId, B, 100 - thirdMarketLots, 100);
+        if (thirdMarketLots > 0) {
+            executeTrade(3, hedgerId, B, thirdMarketLots, 100);
+        }
+        executeTrade(2, B, hedgerId, 100, 100);
+        executeTrade(2, loserId, D, 200, 100);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        var report = Commands.encodePriceReport(Map.of(1, 7_000L, 2, 7_000L, 3, 7_000L));
+        driver.sendCommand(ORACLE, report);
+        driver.drainPendingWork();
+        if (haltDurationMs > 0) {
+            driver.advanceTime(haltDurationMs);
+            driver.advanceTimeWithoutOutage(31_000);
+            driver.sendCommand(ORACLE, report);
+        }
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        driver.drainPendingWork();
     }
 
     @Test

@@ -62,6 +62,63 @@ final class StaleMarkPropertyTest extends ScenarioSupport {
         checkBystanders();
     }
 
+    /** Each move is under the maintenance rate of 5%. A quotes away from the index, for the liquidations and the stops. */
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void movesUnderTheMaintenanceRateLeaveNoDeficit(int seed) {
+        var random = new Random(seed);
+        openPositions(random, /* hasCommonSide= */ false);
+        makeMarkStale(seed);
+        int sign = seed / 4 % 2 == 0 ? -1 : 1;
+        for (int stepIndex = 0; stepIndex < 12; stepIndex++) {
+            moveAgainstAccompliceOrder(sign * random.nextInt(30_000, 49_900), sign * random.nextInt(20_000));
+        }
+        resumeMarket(-sign * 49_900);
+
+        checkAbsenceOfDeficits();
+    }
+
+    /** The account has an equity of 943 and a maintenance margin of 942.2 before the last move, which fires ten stops or liquidates it. */
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void closeBesideAStalePositionKeepsItsMargin(int seed) {
+        var random = new Random(seed);
+        openPositions(random, /* hasCommonSide= */ false);
+        int accountId = 14;
+        createTrader(accountId, 2_099);
+        executeTrade(1, accountId, B, 100, 100);
+        executeTrade(2, B, accountId, 100, 100);
+        for (int stopIndex = 0; stopIndex < (seed / 4 % 2 == 0 ? 10 : 0); stopIndex++) {
+            placeSellStop(accountId, 10, 86);
+        }
+        makeMarkStale(seed);
+        for (int movePpm : new int[] {-40_000, -40_000, -40_473}) {
+            moveMarkets(Map.of(1, movePpm));
+        }
+        moveAgainstAccompliceOrder(-random.nextInt(48_000, 49_900), -random.nextInt(3_000, 4_900));
+        resumeMarket(49_900);
+
+        checkAbsenceOfDeficits();
+    }
+
+    /** Moves market 1 while A has an order at {@code offsetPpm} from the new index. */
+    private void moveAgainstAccompliceOrder(int movePpm, int offsetPpm) {
+        driver.sendCommand(A, Commands.encodeMassCancel(1, SideFilter.BOTH));
+        double price = pricesTicks[1] / 100.0 * (1 + movePpm / 1e6) * (1 + offsetPpm / 1e6);
+        placeOrder(A, movePpm < 0 ? Side.BUY : Side.SELL, 500, price);
+        moveMarkets(Map.of(1, movePpm));
+    }
+
+    private void checkAbsenceOfDeficits() {
+        assertThat(driver.queryExchange().bankruptcyCount()).as("bankruptcies").isZero();
+        assertThat(getCash(FUND)).as("cash of the fund").isGreaterThanOrEqualTo(convertToCash(FUND_CASH));
+        assertThat(driver.queryMarket(1).insuranceDrawn()
+                        + driver.queryMarket(2).insuranceDrawn())
+                .as("draws of the fund")
+                .isZero();
+        checkBystanders();
+    }
+
     /** After the gap, its winner B loses its gain to A through the moves of market 3. */
     @ParameterizedTest
     @MethodSource("streamSeeds")

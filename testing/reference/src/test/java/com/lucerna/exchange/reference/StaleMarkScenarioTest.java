@@ -41,6 +41,9 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    @ExpectedFailure(
+            bug = "r6-k04-stale-mark-liquidates-hedged-account",
+            message = "liquidations of the hedged account")
     void markFromBeforeAnOutageLiquidatesNoHedgedAccount() {
         openHedge();
         driver.advanceTime(7_000);
@@ -51,6 +54,18 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(driver.queryExchange().liquidationCount())
                 .as("liquidations of the hedged account")
                 .isZero();
+    }
+
+    @Test
+    void markFromBeforeAnOutageCostsAHedgedAccountNoEquity() {
+        openHedge();
+        driver.advanceTime(7_000);
+        reportPrice(1, 85);
+        driver.advanceTimeWithoutOutage(36_000);
+        driver.drainPendingWork();
+        moveMark(2, 85);
+
+        assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(2_000));
     }
 
     @Test
@@ -95,17 +110,17 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
     }
 
-    /** At 85 the equity is 500, which is the maintenance margin of the stale position. */
+    /** At 89 the equity is 900, under the maintenance margin of 945. */
     @ParameterizedTest
     @CsvSource({
-        "OUTAGE, 85, 0",
-        "OUTAGE_WITHOUT_INDEX_TIMEOUT, 85, 0",
-        "INDEX_TIMEOUT, 85, 0",
-        "HALT, 85, 0",
-        "OUTAGE, 84, 1",
-        "OUTAGE_WITHOUT_INDEX_TIMEOUT, 84, 1",
-        "INDEX_TIMEOUT, 84, 1",
-        "HALT, 84, 1"
+        "OUTAGE, 90, 0",
+        "OUTAGE_WITHOUT_INDEX_TIMEOUT, 90, 0",
+        "INDEX_TIMEOUT, 90, 0",
+        "HALT, 90, 0",
+        "OUTAGE, 89, 1",
+        "OUTAGE_WITHOUT_INDEX_TIMEOUT, 89, 1",
+        "INDEX_TIMEOUT, 89, 1",
+        "HALT, 89, 1"
     })
     void hedgedAccountKeepsItsEquityAndNoMoneyMoves(Cause cause, int lastPrice, int liquidationCount) {
         openHedge();
@@ -121,7 +136,7 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(driver.queryMarket(2).openInterestLots()).isEqualTo(100);
         assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(2_000));
         assertThat(driver.queryAccount(B).withdrawable())
-                .isEqualTo(convertToCash(AMPLE_CASH + 1_600.0 * liquidationCount));
+                .isEqualTo(convertToCash(AMPLE_CASH + 1_100.0 * liquidationCount));
     }
 
     @ParameterizedTest
@@ -251,6 +266,7 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
 
         assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(2_000));
         assertThat(driver.queryAccount(FUND).withdrawable()).isEqualTo(convertToCash(5_000));
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isZero();
     }
 
     /** B and C gain 2,000 each, and owe 1,000 each. */
@@ -332,22 +348,6 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         placeOrder(D, Side.BUY, 110, 100);
         driver.advanceTime(7_000);
         moveMark(1, 79);
-
-        assertThat(driver.queryExchange().liquidationCount()).isZero();
-        assertThat(getFirstMarketLots(A)).isEqualTo(90);
-    }
-
-    /** The fill raises the equity from 400 to 560, which covers the margin of each side alone. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 100})
-    void stopThatRestoresTheMarginOfEachSideDefersTheLiquidation(int otherStopCount) {
-        openHedge();
-        placeSellStop(A, 10, 90);
-        executeTrade(1, C, B, 100, 100);
-        IntStream.range(0, otherStopCount).forEach(_ -> placeSellStop(C, 1, 99));
-        placeOrder(D, Side.BUY, 110, 100);
-        makeMarkStale(Cause.HALT);
-        moveMark(1, 84);
 
         assertThat(driver.queryExchange().liquidationCount()).isZero();
         assertThat(getFirstMarketLots(A)).isEqualTo(90);

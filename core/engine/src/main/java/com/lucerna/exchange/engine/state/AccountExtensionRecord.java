@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -25,8 +26,12 @@ public final class AccountExtensionRecord {
     /** Derived: the index of a {@link MarginSettingRecord}, if there is one. */
     static final Field.Int32 FIRST_MARGIN_SETTING = LAYOUT.addInt32("firstMarginSetting");
 
+    /** The market that was charged most for a claim that rose beside a stale position, or 0. It is 0 without a claim. */
+    public static final Field.Int32 CLAIM_MARKET_ID = LAYOUT.addInt32("claimMarketId");
+
     /** The state format has the gain offset among the positions. */
-    public static final RecordCodec CODEC = new RecordCodec(List.of(ACCOUNT_ID, INSURANCE_CLAIM));
+    public static final RecordCodec CODEC = new RecordCodec(List.of(ACCOUNT_ID, INSURANCE_CLAIM, CLAIM_MARKET_ID))
+            .introduceFields(RulesVersion.V6, CLAIM_MARKET_ID);
 
     private AccountExtensionRecord() {}
 

@@ -342,6 +342,15 @@ public final class AccountState {
         }
     }
 
+    /** Prepares a return to rules version 5. */
+    void clearClaimMarkets() {
+        for (int index = 1; index < extensions.getIndexLimit(); index++) {
+            long extension = extensions.getRecord(index);
+            extensions.prepareWrite(extension);
+            AccountExtensionRecord.CLAIM_MARKET_ID.set(extension, 0);
+        }
+    }
+
     void clearGainOffsets() {
         for (int index = 1; index < extensions.getIndexLimit(); index++) {
             long extension = extensions.getRecord(index);

@@ -205,6 +205,7 @@ public final class ExchangeState implements Cloneable {
             }
             driftOffsets.freeRecords(Long.MAX_VALUE, Integer.MAX_VALUE);
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
+            accounts.clearClaimMarkets();
             markets.clearLaterFields(rulesVersion);
             marginSettings.clearLaterFields(rulesVersion);
             owners.clearLaterFields(rulesVersion);

@@ -83,6 +83,18 @@ public final class InsuranceDraws {
         return refund;
     }
 
+    /** Takes up to {@code maxAmount} from the total alone, the latest draws first. */
+    public static void reduceTotal(ExchangeState state, long maxAmount) {
+        long remainingAmount = maxAmount;
+        for (int age = 0; age < BUCKET_COUNT; age++) {
+            int bucket = Math.floorMod(getPresentBucket(state) - age, BUCKET_COUNT);
+            Field.Int64 total = GlobalRecord.INSURANCE_DRAWN_TOTALS.get(bucket);
+            long amount = isOpen(state, bucket) ? Math.min(remainingAmount, total.get(state.global)) : 0;
+            total.add(state.global, -amount);
+            remainingAmount -= amount;
+        }
+    }
+
     /** Prepares a return to the fixed window, which then starts at the last draw. */
     static void mergeBuckets(ExchangeState state) {
         for (Market market : state.markets.getListedMarkets()) {

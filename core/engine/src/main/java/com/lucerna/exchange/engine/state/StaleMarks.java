@@ -27,27 +27,21 @@ public final class StaleMarks {
     }
 
     /**
-     * Returns whether the account's stale positions oppose its others, and {@code equity} covers the maintenance margin of each of the two
-     * groups. Then no move of one group within its maintenance rate can create a deficit.
+     * Returns the maintenance margin of the account's stale positions outside {@code excludedMarket}. They cannot be liquidated, so a close
+     * in that market must leave this much equity.
      */
-    public static boolean defersLiquidation(ExchangeState state, long account, long equity, long maintenanceMargin) {
+    public static long computeStaleMargin(ExchangeState state, long account, Market excludedMarket) {
         long staleMargin = 0;
-        long staleNotional = 0;
-        long otherNotional = 0;
         int positionCount = mayExist(state) ? AccountRecord.POSITION_COUNT.get(account) : 0;
         for (int rank = 0; rank < positionCount; rank++) {
             long position = state.accounts.getNonzeroPosition(account, rank);
             Market market = getMarket(state, position);
-            int lots = PositionRecord.LOTS.get(position);
-            if (isStale(state, market)) {
-                staleMargin += market.computeMaintenanceMargin(lots, market.getMarkTicks());
-                staleNotional += market.getNotional(lots, market.getMarkTicks());
-            } else {
-                otherNotional += market.getNotional(lots, market.getMarkTicks());
+            if (market.id != excludedMarket.id && isStale(state, market)) {
+                staleMargin +=
+                        market.computeMaintenanceMargin(PositionRecord.LOTS.get(position), market.getMarkTicks());
             }
         }
-        return Long.signum(staleNotional) * Long.signum(otherNotional) < 0
-                && equity >= Math.max(staleMargin, maintenanceMargin - staleMargin);
+        return staleMargin;
     }
 
     /** Returns false only if no position has a stale mark. */

@@ -22,10 +22,12 @@ final class Insurance {
     private static final class Bucket {
         final Map<Integer, Long> drawsByMarket = new TreeMap<>();
         long timeMs;
+        long total;
     }
 
     private final ExchangeState state;
     private final Map<Integer, Long> claimsByAccount = new TreeMap<>();
+    private final Map<Integer, Integer> claimMarketsByAccount = new TreeMap<>();
     private final List<Bucket> buckets =
             Stream.generate(Bucket::new).limit(BUCKET_COUNT).toList();
     private final Map<Integer, Long> excessesByMarket = new TreeMap<>();
@@ -43,12 +45,14 @@ final class Insurance {
     }
 
     long computeCap() {
-        long base = state.fund.cash
-                - reserve
-                + state.markets.keySet().stream()
-                        .mapToLong(this::getDrawnAmount)
-                        .sum();
-        return Arithmetic.applyPpmFloor(base, capPpm);
+        return Arithmetic.applyPpmFloor(state.fund.cash - reserve + computeDrawnTotal(), capPpm);
+    }
+
+    private long computeDrawnTotal() {
+        return buckets.stream()
+                .filter(this::isOpen)
+                .mapToLong(bucket -> bucket.total)
+                .sum();
     }
 
     long getDrawnAmount(int marketId) {
@@ -86,7 +90,13 @@ final class Insurance {
         if (change > 0) {
             clearCoveredExcess();
         }
-        claimsByAccount.merge(account.id, change, Math::addExact);
+        long maxPart = change > 0 && state.staleMarks.hasStalePosition(account) ? getClaim(account) : Long.MAX_VALUE;
+        Integer claimMarketId = claimMarketsByAccount.get(account.id);
+        addToClaim(account, change);
+        if (change < 0 && claimMarketId != null) {
+            releaseCover(claimMarketId, -change);
+            return;
+        }
         Map<Integer, Long> weights =
                 collectWeights(account, position -> Solvency.computeMaxLoss(position.market, position.lots));
         if (weights.isEmpty()) {
@@ -103,10 +113,32 @@ final class Insurance {
             long part =
                     divideFloor(multiply(amount, weight.getValue()), weightSum).longValueExact();
             chargeMarket(weight.getKey(), Long.signum(change) * part);
+            if (part > maxPart) {
+                maxPart = part;
+                claimMarketsByAccount.put(account.id, weight.getKey());
+            }
             amount -= part;
             weightSum -= weight.getValue();
         }
         addToReserve(0);
+    }
+
+    private void addToClaim(Account account, long amount) {
+        if (claimsByAccount.merge(account.id, amount, Math::addExact) == 0) {
+            claimMarketsByAccount.remove(account.id);
+        }
+    }
+
+    private void releaseCover(int marketId, long amount) {
+        long finalReserve = reserve - Math.max(0, amount - excessesByMarket.getOrDefault(marketId, 0L));
+        chargeMarket(marketId, -amount);
+        for (int age = 0; age < BUCKET_COUNT; age++) {
+            Bucket bucket = getBucket(age);
+            long refund = isOpen(bucket) ? Math.min(bucket.total, reserve - finalReserve) : 0;
+            bucket.total -= refund;
+            reserve -= refund;
+        }
+        addToReserve(finalReserve - reserve);
     }
 
     /** Returns the part of {@code amount} that the fund pays to the account now. */
@@ -114,9 +146,11 @@ final class Insurance {
         if (!state.hasRules(RulesVersion.V5)) {
             return Math.min(amount, state.fund.cash);
         }
-        long payment =
-                state.staleMarks.hasStalePosition(account) ? 0 : Math.min(amount, Math.min(getClaim(account), reserve));
-        claimsByAccount.merge(account.id, -payment, Math::addExact);
+        long available = state.hasRules(RulesVersion.V6)
+                ? Math.max(0, getClaim(account) - (sumValues(claimsByAccount) - reserve))
+                : Math.min(getClaim(account), reserve);
+        long payment = state.staleMarks.hasStalePosition(account) ? 0 : Math.min(amount, available);
+        addToClaim(account, -payment);
         reserve -= payment;
         return payment;
     }
@@ -129,7 +163,10 @@ final class Insurance {
         Map<Integer, Long> draws = new TreeMap<>();
         state.markets.keySet().forEach(marketId -> draws.put(marketId, getDrawnAmount(marketId)));
         long timeMs = buckets.stream().mapToLong(bucket -> bucket.timeMs).max().orElseThrow();
+        long total = computeDrawnTotal();
+        claimMarketsByAccount.clear();
         buckets.forEach(bucket -> resetBucket(bucket, 0));
+        buckets.getFirst().total = total;
         buckets.getFirst().timeMs = timeMs;
         buckets.getFirst().drawsByMarket.putAll(draws);
     }
@@ -148,13 +185,13 @@ final class Insurance {
         long draw = 0;
         if (amount > 0) {
             draw = Math.clamp(Math.min(computeCap() - getDrawnAmount(marketId), state.fund.cash - reserve), 0, amount);
-            getBucket(0).drawsByMarket.merge(marketId, draw, Math::addExact);
+            addToBucket(getBucket(0), marketId, draw);
         }
         for (int age = 0; age < BUCKET_COUNT && amount < 0; age++) {
             Bucket bucket = getBucket(age);
             if (isOpen(bucket) || !state.hasRules(RulesVersion.V6)) {
                 long refund = Math.clamp(draw - amount - excess, 0, bucket.drawsByMarket.getOrDefault(marketId, 0L));
-                bucket.drawsByMarket.merge(marketId, -refund, Math::addExact);
+                addToBucket(bucket, marketId, -refund);
                 draw -= refund;
             }
         }
@@ -186,7 +223,13 @@ final class Insurance {
         return buckets.get(Math.floorMod(number - age, BUCKET_COUNT));
     }
 
+    private static void addToBucket(Bucket bucket, int marketId, long amount) {
+        bucket.drawsByMarket.merge(marketId, amount, Math::addExact);
+        bucket.total = Math.clamp(bucket.total + amount, 0, MAX_TOTAL);
+    }
+
     private static void resetBucket(Bucket bucket, long timeMs) {
+        bucket.total = 0;
         bucket.timeMs = timeMs;
         bucket.drawsByMarket.clear();
     }

@@ -81,6 +81,9 @@ final class Liquidation {
                         multiply(Math.abs(equity), market.computeMargin(position.computeNotional()) / 2),
                         Math.max(1, account.computeMaintenanceMargin()))
                 .longValueExact();
+        if (equity > 0) {
+            share = Math.min(share, Math.max(0, equity - state.staleMarks.computeStaleMargin(account, market)));
+        }
         if (state.hasRules(RulesVersion.V4)) {
             long nonLiveNotional = account.getNonzeroPositions().stream()
                     .filter(other -> !other.market.isLive(state.steadyMs))

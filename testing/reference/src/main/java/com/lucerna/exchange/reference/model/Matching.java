@@ -396,7 +396,9 @@ final class Matching {
                     && !keepsOtherCollateral(account, filled, market)) {
                 return false;
             }
+            long staleMargin = state.staleMarks.computeStaleMargin(account, market);
             return equity >= 0
+                    && (equity >= staleMargin || account.computeEquity() < staleMargin)
                     && (hasCollateral || account.computeEquity() - equity <= previousMargin - maintenanceMargin)
                     && (keepsMarginRatio || !state.hasRules(RulesVersion.V3))
                     && equity - maintenanceMargin

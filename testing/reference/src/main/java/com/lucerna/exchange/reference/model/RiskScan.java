@@ -264,14 +264,10 @@ final class RiskScan {
             }
             return true;
         }
-        if (!account.isLiquidating && state.staleMarks.defersLiquidation(account)) {
-            return true;
-        }
         if (state.hasRules(RulesVersion.V6) && !account.isLiquidating) {
             budget -= orderEntry.fireReducingStops(account);
             if (account.computeEquity() >= account.computeMaintenanceMargin()
-                    || (state.steadyMs < state.graceEndTimeMs && account.computeEquity() >= 0)
-                    || state.staleMarks.defersLiquidation(account)) {
+                    || (state.steadyMs < state.graceEndTimeMs && account.computeEquity() >= 0)) {
                 return false;
             }
         }

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import java.util.function.ToLongFunction;
 
 /** What an account's positions at stale marks defer, from rules version 6. */
 final class StaleMarks {
@@ -25,20 +24,10 @@ final class StaleMarks {
         return account.getNonzeroPositions().stream().anyMatch(position -> isStale(position.market));
     }
 
-    boolean defersLiquidation(Account account) {
-        ToLongFunction<Position> notional =
-                position -> position.market.computeNotional(position.market.markTicks, position.lots);
-        ToLongFunction<Position> margin = position -> position.market.computeMargin(position.computeNotional()) / 2;
-        return Long.signum(sumPositions(account, true, notional)) * Long.signum(sumPositions(account, false, notional))
-                        < 0
-                && account.computeEquity() >= sumPositions(account, true, margin)
-                && account.computeEquity() >= sumPositions(account, false, margin);
-    }
-
-    private long sumPositions(Account account, boolean isStale, ToLongFunction<Position> term) {
+    long computeStaleMargin(Account account, Market excludedMarket) {
         return account.getNonzeroPositions().stream()
-                .filter(position -> isStale(position.market) == isStale)
-                .mapToLong(term)
+                .filter(position -> position.market.id != excludedMarket.id && isStale(position.market))
+                .mapToLong(position -> position.market.computeMargin(position.computeNotional()) / 2)
                 .sum();
     }
 }

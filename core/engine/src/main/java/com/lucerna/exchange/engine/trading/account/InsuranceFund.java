@@ -86,8 +86,11 @@ public final class InsuranceFund {
             // Rules version 5 leaves the excess of earlier gaps.
             clearCoveredExcess();
         }
+        int claimMarketId = AccountExtensionRecord.CLAIM_MARKET_ID.get(claimExtension(account));
         addToClaim(account, change);
-        if (AccountRecord.POSITION_COUNT.get(account) == 0) {
+        if (change < 0 && claimMarketId != 0) {
+            releaseCover(state.markets.getMarket(claimMarketId), -change);
+        } else if (AccountRecord.POSITION_COUNT.get(account) == 0) {
             addToReserve(Math.clamp(change, 0, getFreeCash()));
         } else {
             addToReserve(divideAmongMarkets(account, change));
@@ -103,7 +106,11 @@ public final class InsuranceFund {
         if (maxAmount <= 0 || StaleMarks.hasStalePosition(state, account)) {
             return 0;
         }
-        long payment = Math.min(accounts.getInsuranceClaim(account), Math.min(maxAmount, getReserve()));
+        long claim = accounts.getInsuranceClaim(account);
+        // The cover of another claim must remain, because that claim can end without a payment.
+        long otherClaims =
+                state.getRules().defersStaleDecisions() ? GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global) - claim : 0;
+        long payment = Math.clamp(getReserve() - otherClaims, 0, Math.min(claim, maxAmount));
         addToClaim(account, -payment);
         addToReserve(-payment);
         return payment;
@@ -140,6 +147,9 @@ public final class InsuranceFund {
         long remainingAmount = Math.abs(change);
         long cap = computeCap();
         long drawSum = 0;
+        long maxPart = change > 0 && StaleMarks.hasStalePosition(state, account)
+                ? accounts.getInsuranceClaim(account) - change
+                : Long.MAX_VALUE;
         for (int marketId = 0; remainingWeight > 0; ) {
             marketId = AccountState.findNextPositionMarketId(account, marketId);
             Market market = state.markets.getMarket(marketId);
@@ -147,6 +157,10 @@ public final class InsuranceFund {
             long part = Arithmetic.multiplyDivideDown(remainingAmount, weight, remainingWeight);
             remainingAmount -= part;
             remainingWeight -= weight;
+            if (part > maxPart) {
+                maxPart = part;
+                AccountExtensionRecord.CLAIM_MARKET_ID.set(claimExtension(account), marketId);
+            }
             market.prepareWrite();
             drawSum +=
                     change > 0 ? chargeMarket(market, part, cap, getFreeCash() - drawSum) : -refundMarket(market, part);
@@ -171,6 +185,18 @@ public final class InsuranceFund {
         return InsuranceDraws.refundDraws(state, market, amount - excessPart);
     }
 
+    /**
+     * Returns to the fund the cover of a claim that has fallen by {@code amount}. The account may have left {@code market}, and a refund to
+     * its present markets would give the cover to their other claims.
+     */
+    private void releaseCover(Market market, long amount) {
+        market.prepareWrite();
+        long cover = Math.max(0, amount - MarketRecord.INSURANCE_EXCESS.get(market.record));
+        // The rest may be a draw of another market. It must not count toward the cap both as a draw and as free cash.
+        InsuranceDraws.reduceTotal(state, cover - refundMarket(market, amount));
+        addToReserve(-cover);
+    }
+
     private long sumWeights(long account, boolean isByLoss) {
         long sum = 0;
         for (int marketId = 0;
@@ -189,9 +215,16 @@ public final class InsuranceFund {
     }
 
     private void addToClaim(long account, long amount) {
-        AccountExtensionRecord.INSURANCE_CLAIM.add(
-                accounts.claimExtension(AccountRecord.ACCOUNT_ID.get(account)), amount);
+        long extension = claimExtension(account);
+        AccountExtensionRecord.INSURANCE_CLAIM.add(extension, amount);
+        if (AccountExtensionRecord.INSURANCE_CLAIM.get(extension) == 0) {
+            AccountExtensionRecord.CLAIM_MARKET_ID.set(extension, 0);
+        }
         GlobalRecord.INSURANCE_CLAIM_TOTAL.add(global, amount);
+    }
+
+    private long claimExtension(long account) {
+        return accounts.claimExtension(AccountRecord.ACCOUNT_ID.get(account));
     }
 
     private long getReserve() {

@@ -18,6 +18,7 @@ import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.state.Trade;
 
 /**
@@ -271,7 +272,11 @@ public final class MarginCalculator {
             }
         }
         if (isReducing) {
-            return newEquity >= 0 && newEquity >= computeRequiredEquity(oldEquity, oldMargin, newMargin);
+            // An account that already lacks staleMargin may still close, since a grace period can defer its
+            // liquidation.
+            long staleMargin = StaleMarks.computeStaleMargin(state, account, market);
+            return newEquity >= (oldEquity >= staleMargin ? staleMargin : 0)
+                    && newEquity >= computeRequiredEquity(oldEquity, oldMargin, newMargin);
         }
         return 2 * newMargin <= newEquity && newEquity <= EngineLimits.BALANCE_LIMIT;
     }

@@ -114,6 +114,9 @@ public final class Liquidator {
                         Math.abs(equity),
                         market.computeMaintenanceMargin(getPositionLots(), markTicks),
                         maintenanceMargin);
+        if (equity > 0) {
+            share = Math.clamp(equity - StaleMarks.computeStaleMargin(state, account, market), 0, share);
+        }
         long allowance = computeAllowance(share);
         bankruptcyPriceTicks = market.clampPrice(markTicks - sign * Math.floorDiv(Long.signum(equity) * share, size));
         long gainTicks = Math.max(-(allowance / size), computeMinGainTicks(market, size));

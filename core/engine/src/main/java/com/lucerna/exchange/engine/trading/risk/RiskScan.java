@@ -20,7 +20,6 @@ import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
@@ -245,7 +244,7 @@ public final class RiskScan {
         }
         accounts.setScanLevel(account, ScanLevels.AT_RISK);
         if (defersLiquidation(account)) {
-            if (OutageGrace.isActive(state) && state.getRules().holdsGainsUnderMargin()) {
+            if (state.getRules().holdsGainsUnderMargin()) {
                 // Any move can bankrupt the account. The end of the grace period requests the next scan.
                 hold.holdForNextScan();
             }
@@ -271,9 +270,7 @@ public final class RiskScan {
 
     /** The account must be the one that was evaluated last. */
     private boolean defersLiquidation(long account) {
-        return AccountRecord.IS_LIQUIDATING.get(account) == 0
-                && ((OutageGrace.isActive(state) && margin.equity >= 0)
-                        || StaleMarks.defersLiquidation(state, account, margin.equity, margin.maintenanceMargin));
+        return AccountRecord.IS_LIQUIDATING.get(account) == 0 && OutageGrace.isActive(state) && margin.equity >= 0;
     }
 
     /** An account without positions and orders stays in every scan, so that the idle check finds it. */
