@@ -2,6 +2,7 @@ package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.engine.RulesVersion;
 import java.nio.file.Files;
@@ -15,16 +16,13 @@ record RecordedBuilds(Deployment deployment) {
         DurableFiles.replaceFile(getFile(generation, "classpath"), launcher.classPath(), DurableFiles.Access.PUBLIC);
         if (deployment.loadCluster(generation).rulesVersion() < RulesVersion.CURRENT
                 && !launcher.classPath().equals(JavaLauncher.forThisBuild().classPath())) {
-            DurableFiles.replaceFile(
-                    getFile(generation, "pinned"),
-                    "While this file exists, this cluster's operators and the gateways start on the release that it went back to.\n",
-                    DurableFiles.Access.PUBLIC);
+            DurableFiles.replaceFile(getFile(generation, "pinned"), formatPin(), DurableFiles.Access.PUBLIC);
         }
     }
 
     /**
      * Returns the build that {@code node} must run, if any. A new operator keeps its own until the upgrade has ended. After a return to an
-     * earlier release, the operators and gateways keep that one.
+     * earlier release, the operators and gateways keep that one until a restore, whose {@code history.toml} it may be unable to read.
      *
      * @param generations those that are not retired
      */
@@ -32,13 +30,23 @@ record RecordedBuilds(Deployment deployment) {
         int generation = node.kind() == Node.Kind.GATEWAY && generations.size() == 1
                 ? generations.getFirst()
                 : node.generation();
-        boolean isRequired = Files.exists(getFile(generation, "pinned"))
+        boolean isRequired = isPinned(generation)
                 || (node.kind() == Node.Kind.OPERATOR
                         && generations.contains(
                                 deployment.loadCluster(generation).sourceGeneration()));
         return Optional.of(getFile(generation, "classpath"))
                 .filter(file -> isRequired && Files.exists(file))
                 .map(file -> JavaLauncher.forClassPath(TomlFiles.readText(file)));
+    }
+
+    private boolean isPinned(int generation) {
+        Path file = getFile(generation, "pinned");
+        return Files.exists(file) && TomlFiles.readText(file).equals(formatPin());
+    }
+
+    private String formatPin() {
+        return "While history_id=" + ExchangeHistory.loadHistory(deployment).historyId()
+                + ", this cluster's operators and the gateways start on the release that it went back to.\n";
     }
 
     private Path getFile(int generation, String extension) {

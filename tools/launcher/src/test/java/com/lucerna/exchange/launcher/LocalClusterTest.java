@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
@@ -187,6 +188,12 @@ class LocalClusterTest {
         var later = new LocalCluster(deployment, /* isDetached= */ false);
         assertThat(later.selectLauncher(Node.ofGateway(0))).isEqualTo(distribution);
         assertThat(later.selectLauncher(Node.REGISTRY)).isEqualTo(JavaLauncher.forThisBuild());
+
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0).saveHistory(deployment);
+        assertThat(List.of(Node.ofOperator(2, 0), Node.ofGateway(0)))
+                .as("the builds after a restore")
+                .map(later::selectLauncher)
+                .containsOnly(JavaLauncher.forThisBuild());
     }
 
     @Test

@@ -55,8 +55,10 @@ public final class HostCommand implements Subcommand {
                     String fingerprint,
             @Parameters(paramLabel = "BUNDLE", arity = "1..*") List<Path> files) {
         for (Bundle bundle : files.stream().map(Bundle::readBundle).toList()) {
-            System.out.println("installed node=" + bundle.node() + " fingerprint="
-                    + new BundleInstaller(deployment.getDirectory(), bundle).installServer(fingerprint));
+            var installer = new BundleInstaller(deployment.getDirectory(), bundle);
+            System.out.println(
+                    "installed node=" + bundle.node() + " fingerprint=" + installer.installServer(fingerprint));
+            installer.findWarning().ifPresent(warning -> System.err.println("warning: " + warning));
         }
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -186,19 +187,41 @@ public final class BundleInstaller {
         return fingerprint;
     }
 
-    /** Once the cluster has held an election, the operator starts like one that lost its disk, and catches up first. */
+    /**
+     * Restored keys get no first log, nor do those of a cluster that has held an election. The operator then starts like one that lost its
+     * disk, and catches up first.
+     */
     private void createFirstLogOnce(Deployment deployment) {
-        if (!Files.exists(keys.getNewOperatorMarker())) {
-            return;
-        }
+        Path originMarker = HostKeys.getOriginMarker(directory, node);
         String[] dataFiles =
                 deployment.getDataDirectory(node.getName()).toFile().list();
-        boolean hasClusterStarted = new StatusClient(deployment)
-                .readStatuses(Node.listOperators(deployment, node.generation())).values().stream()
-                        .anyMatch(status -> status.path("term").asLong(0) > 0);
-        if (!hasClusterStarted && (dataFiles == null || dataFiles.length == 0)) {
+        if (Files.exists(keys.getNewOperatorMarker())
+                && (dataFiles == null || dataFiles.length == 0)
+                && !hasClusterStarted(deployment)) {
+            if (!Files.exists(originMarker)) {
+                return;
+            }
             NodeFiles.createFirstLog(deployment, node, /* isPreallocated= */ false);
         }
+        DurableFiles.deleteFile(originMarker);
         DurableFiles.deleteFile(keys.getNewOperatorMarker());
+    }
+
+    private boolean hasClusterStarted(Deployment deployment) {
+        return new StatusClient(deployment)
+                .readStatuses(Node.listOperators(deployment, node.generation())).values().stream()
+                        .anyMatch(status -> status.path("term").asLong(0) > 0);
+    }
+
+    /** After {@link #installServer}, explains why an operator whose keys say that it is new has no first log. */
+    public Optional<String> findWarning() {
+        if (!Files.exists(keys.getNewOperatorMarker())) {
+            return Optional.empty();
+        }
+        return Optional.of("node=" + node.getName()
+                + " starts like an operator that lost its disk, because its keys are restored, copied or from an earlier release."
+                + " Only if its cluster has never run: stop it, empty "
+                + Deployment.load(directory).getDataDirectory(node.getName()) + ", create the file "
+                + HostKeys.getOriginMarker(directory, node) + ", and repeat this command.");
     }
 }

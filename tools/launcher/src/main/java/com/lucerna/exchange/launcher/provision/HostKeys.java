@@ -11,6 +11,7 @@ import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 
 /** Generates a server's private keys on its own host. */
 public final class HostKeys {
@@ -30,19 +31,29 @@ public final class HostKeys {
                 Deployment.FORMAT_VERSION,
                 node.getName(),
                 tlsKey.publicKey(),
-                node.kind() == Node.Kind.OPERATOR ? prepareSigningKey(keys) : "",
+                node.kind() == Node.Kind.OPERATOR ? prepareSigningKey(deploymentDirectory, node, keys) : "",
                 SealedSecrets.deriveEncryptionKey(tlsKey.privateKey()));
         TomlFiles.write(keys.getPublicKeysFile(), publicKeys);
         SecretFiles.createPrivateFile(keys.getPendingTlsKeyFile(), tlsKey.privateKey());
         return publicKeys;
     }
 
-    private static String prepareSigningKey(KeyDirectory keys) {
+    /**
+     * Returns the counterpart of {@link KeyDirectory#getNewOperatorMarker} outside {@code keys/}. A backup of the keys restores only that
+     * one, so this one proves that the signing key was generated in this directory and has never voted.
+     */
+    static Path getOriginMarker(Path deploymentDirectory, Node node) {
+        return deploymentDirectory.resolve(node.getName() + ".log-not-created");
+    }
+
+    private static String prepareSigningKey(Path deploymentDirectory, Node node, KeyDirectory keys) {
         if (!Files.exists(keys.getSigningKeyFile())) {
-            DurableFiles.replaceFile(
-                    keys.getNewOperatorMarker(),
-                    "'lucerna host install' creates this operator's first log.\n",
-                    DurableFiles.Access.PUBLIC);
+            for (Path marker : List.of(keys.getNewOperatorMarker(), getOriginMarker(deploymentDirectory, node))) {
+                DurableFiles.replaceFile(
+                        marker,
+                        "'lucerna host install' creates this operator's first log.\n",
+                        DurableFiles.Access.PUBLIC);
+            }
             SecretFiles.writeSecret(
                     keys.getSigningKeyFile(),
                     SigningKey.generateKey(new SecureRandom()).getSeed());

@@ -84,7 +84,7 @@ public record PendingChanges(LocalCluster cluster) {
                 && cluster.listReadyNodes(changedNodes, StatusClient.COMMAND_TIMEOUT)
                         .containsAll(changedNodes)) {
             throw new UserInputException("nothing was changed, because an earlier change has not ended; first repeat "
-                    + String.join(" and ", listCommands()) + ", with its other options");
+                    + String.join(" and ", listCommands()) + ", with its other options and the release that began it");
         }
     }
 

@@ -58,8 +58,8 @@ public final class ServerChanges {
             }
             if (!isCreated) {
                 checkSiteLoss(hostsByNode);
-                confirmations.checkRunning(confirmations.listConfirmers(hostsByNode.keySet()));
             }
+            confirmations.checkRunning(confirmations.listConfirmers(hostsByNode.keySet()));
             pendingChanges.recordStart(Action.ADD_GATEWAY, hostsByNode);
             if (!isCreated) {
                 deployment.updateManifest(siteChange);

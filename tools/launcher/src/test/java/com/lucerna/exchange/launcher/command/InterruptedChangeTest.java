@@ -14,6 +14,7 @@ import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.BundleInstaller;
 import com.lucerna.exchange.launcher.provision.HostKeys;
 import com.lucerna.exchange.launcher.provision.KeyChecks;
+import com.lucerna.exchange.launcher.provision.PendingChanges;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.launcher.provision.PublicKeys;
 import com.lucerna.exchange.launcher.provision.ServerChanges;
@@ -154,6 +155,20 @@ class InterruptedChangeTest {
         assertThat(host.exchange().getGateway(3).host()).isEqualTo("127.0.0.4");
         assertThat(PemCertificate.parseCertificate(bundle.certificate()).toString())
                 .contains("127.0.0.4");
+    }
+
+    @Test
+    void repetitionWithoutConfirmersLeavesTheAdditionToTheEarlierRelease() throws IOException {
+        Deployment deployment = createLocalDeployment();
+        deployment.updateManifest(draft -> draft.suspendedNodes.add("gateway-2"));
+        servers.remove(3).close();
+
+        assertThatThrownBy(() -> runCommand("add-gateway --host 127.0.0.3 --timeout-s 1", getTemplate()))
+                .hasMessageContaining("operator-1-0");
+        deployment.updateManifest(draft -> draft.suspendedNodes.remove("gateway-2"));
+
+        assertThat(new PendingChanges(new LocalCluster(deployment, true)).listCommands())
+                .isEmpty();
     }
 
     /** Stands for a server's process. */

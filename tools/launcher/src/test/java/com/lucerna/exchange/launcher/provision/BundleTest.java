@@ -452,6 +452,36 @@ class BundleTest {
     }
 
     @Test
+    void backupOfKeysFromBeforeTheFirstInstallationCreatesNoVoter() throws IOException {
+        String name = "operator-1-0";
+        Path rebuiltHost = directory.resolve("rebuilt-host");
+        Path restoredKeys = Files.createDirectories(rebuiltHost.resolve("keys").resolve(name));
+        try (Stream<Path> files =
+                Files.list(directory.resolve(name).resolve("keys").resolve(name))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, restoredKeys.resolve(file.getFileName()));
+            }
+        }
+        installBundle(name);
+        assertThat(loadHost(name).getDataDirectory(name)).isNotEmptyDirectory();
+
+        HostKeys.generateKeys(rebuiltHost, Node.parseName(name));
+        var installer = new BundleInstaller(rebuiltHost, readBundle(name));
+        installer.installServer(null);
+
+        Path dataDirectory = Deployment.load(rebuiltHost).getDataDirectory(name);
+        assertThat(dataDirectory).doesNotExist();
+        Path originMarker = HostKeys.getOriginMarker(rebuiltHost, Node.parseName(name));
+        assertThat(installer.findWarning().orElseThrow()).contains("create the file " + originMarker);
+
+        Files.createFile(originMarker);
+        installer.installServer(null);
+        assertThat(dataDirectory).isNotEmptyDirectory();
+        assertThat(originMarker).doesNotExist();
+        assertThat(installer.findWarning()).isEmpty();
+    }
+
+    @Test
     void portsStayOnNewHostsAndAlternateOnTheSameHosts() {
         int peerPort = administrator.loadCluster(1).getOperator(0).peerPort();
         assertThat(addGeneration(2, GREEN_HOSTS).operators())
