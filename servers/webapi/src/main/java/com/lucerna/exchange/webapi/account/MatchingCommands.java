@@ -4,9 +4,11 @@ import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
 import com.lucerna.exchange.webapi.session.RulesTracker;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Submits commands that older rules lack, such as {@code CancelMatchingOrder} and {@code AmendMatchingOrder}. */
 public final class MatchingCommands {
@@ -39,11 +41,18 @@ public final class MatchingCommands {
 
     /** Submits one command, and refuses the call if the exchange has returned to earlier rules since the last read. */
     public CompletableFuture<CommandResult> submitCommand(Commands command) {
-        return session.submit(command).getFirst().thenApply(result -> {
-            if (result.code() == ResultCode.MALFORMED) {
-                throw rules.invalidateVersion();
-            }
-            return result;
-        });
+        return submitCommand(command, CompletableFuture::completedFuture, CompletableFuture::failedFuture);
+    }
+
+    /** As {@link #submitCommand(Commands)}, but passes the result to {@code onResult} and that refusal to {@code onEarlierRules}. */
+    public <T> CompletableFuture<T> submitCommand(
+            Commands command,
+            Function<CommandResult, CompletableFuture<T>> onResult,
+            Function<ApiException, CompletableFuture<T>> onEarlierRules) {
+        return session.submit(command)
+                .getFirst()
+                .thenCompose(result -> result.code() == ResultCode.MALFORMED
+                        ? onEarlierRules.apply(rules.invalidateVersion())
+                        : onResult.apply(result));
     }
 }

@@ -26,6 +26,9 @@ final class CancelAllCall {
     /** Earlier rules keep no call ids, so each attempt within the receive window executes. */
     private static final int MIN_RULES_VERSION = 6;
 
+    /** Bounds the read by which earlier rules answer an attempt after its receive window. */
+    private static final int MAX_READ_ORDER_COUNT = 1_000;
+
     private final WebAccount account;
     private final ReceiveWindow window;
     private final long callId;
@@ -45,24 +48,50 @@ final class CancelAllCall {
     CompletableFuture<?> cancelOrders(Ticket ticket, boolean sparesStops) {
         return account.matchingCommands
                 .checkSupport(MIN_RULES_VERSION)
-                .thenCompose(isSupported -> ticket.submitInOrder(() -> {
-                    long nowMs = account.clock.time();
-                    if (!isSupported) {
-                        window.checkTime(nowMs);
-                        return OrderResults.executeCommand(
-                                account,
-                                sparesStops
-                                        ? new Commands().cancelAllOrdersSparingStops(marketId, SideFilter.BOTH)
-                                        : new Commands().cancelAllOrders(marketId, SideFilter.BOTH));
+                .thenCompose(isSupported -> ticket.submitInOrder(() -> isSupported
+                        ? cancelWithCallId(ticket, sparesStops)
+                        : cancelWithoutCallId(ticket, sparesStops)));
+    }
+
+    private CompletableFuture<Boolean> cancelWithCallId(Ticket ticket, boolean sparesStops) {
+        long nowMs = account.clock.time();
+        boolean isExpired = !window.containsTime(nowMs);
+        return account.matchingCommands.submitCommand(
+                createCommand(sparesStops, isExpired),
+                result -> {
+                    if (isExpired && result.value() > 0 && result.isOk()) {
+                        throw window.createTimeError(nowMs);
                     }
-                    boolean isExpired = !window.containsTime(nowMs);
-                    return submitCommand(sparesStops, isExpired).thenApply(result -> {
-                        if (isExpired && result.value() > 0 && result.isOk()) {
-                            throw window.createTimeError(nowMs);
-                        }
-                        return checkResult(result, result.value());
-                    });
-                }));
+                    checkResult(result, result.value());
+                    return completedFuture(true);
+                },
+                // A second command would also cancel the order of a later call of the connection.
+                refusal -> ticket.hasLaterCall()
+                        ? CompletableFuture.failedFuture(refusal)
+                        : ticket.submitInOrder(() -> cancelWithoutCallId(ticket, sparesStops)));
+    }
+
+    private CompletableFuture<Boolean> cancelWithoutCallId(Ticket ticket, boolean sparesStops) {
+        long nowMs = account.clock.time();
+        if (window.containsTime(nowMs)) {
+            return OrderResults.executeCommand(
+                            account,
+                            sparesStops
+                                    ? new Commands().cancelAllOrdersSparingStops(marketId, SideFilter.BOTH)
+                                    : new Commands().cancelAllOrders(marketId, SideFilter.BOTH))
+                    .thenApply(_ -> true);
+        }
+        return ticket.waitForEarlierResults()
+                .thenCompose(
+                        _ -> account.limitLists(() -> account.session.readOpenOrders(marketId, MAX_READ_ORDER_COUNT)))
+                .handle((orders, failure) -> {
+                    if (failure != null
+                            || orders.size() > MAX_READ_ORDER_COUNT
+                            || orders.stream().anyMatch(order -> !sparesStops || order.triggerPriceTicks() == 0)) {
+                        throw window.createTimeError(nowMs);
+                    }
+                    return true;
+                });
     }
 
     /**
@@ -73,26 +102,27 @@ final class CancelAllCall {
         return account.matchingCommands
                 .checkSupport(MIN_RULES_VERSION)
                 .thenCompose(isSupported -> isSupported
-                        ? submitCommand(/* sparesStops= */ false, /* isDryRun= */ true)
-                                .thenApply(result -> checkResult(
-                                                result,
-                                                orders.stream().anyMatch(order -> order.orderId() > result.orderId())
-                                                        ? orders.size()
-                                                        : 0)
-                                        .isOk())
+                        ? account.matchingCommands.submitCommand(
+                                createCommand(/* sparesStops= */ false, /* isDryRun= */ true),
+                                result -> {
+                                    boolean hasNewerOrder =
+                                            orders.stream().anyMatch(order -> order.orderId() > result.orderId());
+                                    checkResult(result, hasNewerOrder ? orders.size() : 0);
+                                    return completedFuture(true);
+                                },
+                                _ -> completedFuture(true))
                         : completedFuture(true));
     }
 
-    private CompletableFuture<CommandResult> submitCommand(boolean sparesStops, boolean isDryRun) {
-        return account.matchingCommands.submitCommand(new Commands()
-                .cancelAllOrdersOnce(callId, window.computeRepeatDeadlineMs(), marketId, sparesStops, isDryRun));
+    private Commands createCommand(boolean sparesStops, boolean isDryRun) {
+        return new Commands()
+                .cancelAllOrdersOnce(callId, window.computeRepeatDeadlineMs(), marketId, sparesStops, isDryRun);
     }
 
-    private CommandResult checkResult(CommandResult result, long orderCount) {
+    private void checkResult(CommandResult result, long orderCount) {
         if (result.code() != ResultCode.ALREADY_EXISTS) {
-            return OrderResults.checkResult(result);
-        }
-        if (orderCount > 0) {
+            OrderResults.checkResult(result);
+        } else if (orderCount > 0) {
             throw new ApiException(
                     ApiException.BAD_TIMESTAMP,
                     "Orders were placed after an earlier call with this signature, so this attempt cancelled nothing. "
@@ -100,6 +130,5 @@ final class CancelAllCall {
                             + " orders are open. To cancel them, sign the call with a timestamp other than "
                             + window.timestampMs() + ".");
         }
-        return result;
     }
 }

@@ -153,12 +153,16 @@ public final class CallSequencer {
          * and if the read fails or times out.
          */
         public <T> CompletableFuture<Optional<T>> tryRead(Supplier<CompletableFuture<Optional<T>>> reader) {
-            if (!hasEarlierResults() || nextCallAdded.isDone()) {
+            if (!hasEarlierResults() || hasLaterCall()) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
             CompletableFuture<Optional<T>> abandoned = nextCallAdded.thenApply(_ -> Optional.empty());
             return timeouts.limitWait(reader.get().applyToEither(abandoned, value -> value))
                     .exceptionally(_ -> Optional.empty());
+        }
+
+        public boolean hasLaterCall() {
+            return nextCallAdded.isDone();
         }
 
         public boolean hasEarlierResults() {

@@ -94,6 +94,38 @@ class CancelAllTest {
     }
 
     @Test
+    void executesAtOnceAfterAReturnToRulesVersion5() throws Exception {
+        assertThat(connection
+                        .call(fixture.signRequest("DELETE", path, "symbol=M1"))
+                        .status())
+                .isEqualTo(200);
+        orders.rulesVersion = 5;
+        orders.addOrder(1, "a", 5, 9);
+        advanceClock(1);
+
+        assertThat(connection
+                        .call(fixture.signRequest("DELETE", path, "symbol=M1"))
+                        .status())
+                .isEqualTo(200);
+        assertThat(orders.effects).singleElement().isIn("cancel all", "cancel a");
+    }
+
+    @Test
+    void answersALateResendUnderRulesVersion5ByTheOpenOrders() throws Exception {
+        orders.rulesVersion = 5;
+        String request = fixture.signRequest("DELETE", path, "symbol=M1");
+        assertThat(connection.call(request).status()).isEqualTo(200);
+        orders.effects.clear();
+        advanceClock(5_001);
+        assertThat(connection.call(request).status()).isEqualTo(200);
+
+        orders.addOrder(1, "later", 5, 9);
+
+        assertThat(connection.call(request).getCode()).isEqualTo(ApiException.BAD_TIMESTAMP);
+        assertThat(orders.effects).isEmpty();
+    }
+
+    @Test
     void cancelsNothingAfterTheReceiveWindow() throws Exception {
         orders.addOrder(1, "a", 5, 9);
         String request = fixture.signRequest("DELETE", path, "symbol=M1");
