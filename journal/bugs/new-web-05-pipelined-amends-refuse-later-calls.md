@@ -1,8 +1,8 @@
 # new-web-05: pipelined amends and algo cancels get later calls refused
 
-State: open. It is fixed under rules version 4.
+State: fixed.
 
-That holds under rules version 4. An exchange that still runs version 2 or 3 keeps the bug until its upgrade is complete.
+The fix below needs rules version 4. Under earlier rules the pairs still run in sequence, but [a pipeline that advances](r6-web3-03-pipeline-of-stop-cancels-is-refused.md) no longer times out.
 
 Found by an independent model tester. It was a regression from 4cf8e2c, caused by 1c299641, which made the calls of one connection take effect in order.
 
@@ -23,4 +23,4 @@ every binary client would have to remove them for older gateways.
 Amends and algo cancels no longer need the `read` scope. After a return to earlier rules, the matching commands that a key has in flight are refused with -1008 once.
 
 **Tests.** `PipelinedTargetTest`, `OrderTargetTest` and `MatchingCommandScenarioTest`. `CallEffectTest` runs under both rules.
-`PipelinedTargetTest.refusesNoCallAfterPipelinedAmendsUnderRulesVersion3` is an expected failure.
+`PipelinedTargetTest.refusesNoCallAfterPipelinedAmendsUnderRulesVersion3` covers the earlier rules.

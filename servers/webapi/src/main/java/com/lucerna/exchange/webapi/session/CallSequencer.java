@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -22,20 +22,19 @@ public final class CallSequencer {
 
     private final StepQueue submissions = new StepQueue();
     private final StepQueue results = new StepQueue();
-    private final LongSupplier progressClock;
     private CompletableFuture<Boolean> nextCallAdded = new CompletableFuture<>();
 
     private long commandCount;
 
-    /** When an ordered read last completed. Each timeout counts from then, so a long pipeline that advances refuses nothing. */
-    private long lastProgressNs = System.nanoTime();
+    /** When an ordered read last completed or a call last submitted. Each timeout counts from then, so a long pipeline that advances refuses nothing. */
+    private final AtomicLong lastProgressNs;
 
     public CallSequencer() {
-        progressClock = () -> lastProgressNs;
+        this(new AtomicLong(System.nanoTime()));
     }
 
-    private CallSequencer(LongSupplier progressClock) {
-        this.progressClock = progressClock;
+    private CallSequencer(AtomicLong lastProgressNs) {
+        this.lastProgressNs = lastProgressNs;
     }
 
     /** Adds a call that may submit commands. See {@link #addCall}. */
@@ -61,7 +60,7 @@ public final class CallSequencer {
                         (_, _) -> {
                             boolean isOvertaken = ticket.submission.isDone && commandCount != earlierCommandCount;
                             if (!ticket.submission.isDone) {
-                                lastProgressNs = System.nanoTime();
+                                lastProgressNs.set(System.nanoTime());
                             }
                             ticket.release();
                             return isOvertaken;
@@ -79,7 +78,7 @@ public final class CallSequencer {
     public Ticket addCall(CallTimeouts timeouts) {
         CompletableFuture<Boolean> callAdded = nextCallAdded;
         nextCallAdded = new CompletableFuture<>();
-        var ticket = new Ticket(timeouts, progressClock, submissions.addStep(), results.addStep(), nextCallAdded);
+        var ticket = new Ticket(timeouts, lastProgressNs, submissions.addStep(), results.addStep(), nextCallAdded);
         callAdded.complete(true);
         return ticket;
     }
@@ -87,7 +86,7 @@ public final class CallSequencer {
     /** One call's position in the order. A wait that times out refuses the call, which has had no effect then. */
     public static final class Ticket {
         private final CallTimeouts timeouts;
-        private final LongSupplier progressClock;
+        private final AtomicLong lastProgressNs;
         private final StepQueue.Step submission;
         private final StepQueue.Step result;
         private final CompletableFuture<Boolean> nextCallAdded;
@@ -95,13 +94,13 @@ public final class CallSequencer {
 
         private Ticket(
                 CallTimeouts timeouts,
-                LongSupplier progressClock,
+                AtomicLong lastProgressNs,
                 StepQueue.Step submission,
                 StepQueue.Step result,
                 CompletableFuture<Boolean> nextCallAdded) {
             this.nextCallAdded = nextCallAdded;
             this.timeouts = timeouts;
-            this.progressClock = progressClock;
+            this.lastProgressNs = lastProgressNs;
             this.submission = submission;
             this.result = result;
         }
@@ -120,6 +119,7 @@ public final class CallSequencer {
                         return submitter.get();
                     });
                 } finally {
+                    lastProgressNs.set(System.nanoTime());
                     submission.markDone();
                 }
             });
@@ -127,7 +127,7 @@ public final class CallSequencer {
 
         /** Runs the steps of one call as calls of their own, in order. Later calls submit once the last step has. */
         public <T> List<CompletableFuture<T>> runSteps(List<Function<Ticket, CompletableFuture<T>>> steps) {
-            var sequencer = new CallSequencer(progressClock);
+            var sequencer = new CallSequencer(lastProgressNs);
             Ticket earlierCalls = sequencer.addCall(timeouts);
             var _ = submission.predecessorsDone.thenRun(earlierCalls.submission::markDone);
             var _ = result.predecessorsDone.thenRun(earlierCalls.result::markDone);
@@ -177,15 +177,14 @@ public final class CallSequencer {
             return CallTimeouts.limitWait(future, this::scheduleTimeout);
         }
 
-        /** Runs {@code task} after {@code timeoutMs} in which no ordered read has completed. It is not postponed once the call has submitted. */
+        /** Runs {@code task} after {@code timeoutMs} without a change of {@link #lastProgressNs}. It is not postponed once the call has submitted. */
         private void scheduleTimeout(long timeoutMs, Runnable task) {
             scheduleTimeout(timeoutMs, timeoutMs, task);
         }
 
         private void scheduleTimeout(long delayMs, long timeoutMs, Runnable task) {
             timeouts.group().scheduleTask(delayMs, () -> {
-                long remainingMs =
-                        timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - progressClock.getAsLong());
+                long remainingMs = timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNs.get());
                 if (remainingMs <= 0 || submission.isDone) {
                     task.run();
                 } else {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +124,19 @@ class CancelAllTest {
 
         assertThat(connection.call(request).getCode()).isEqualTo(ApiException.BAD_TIMESTAMP);
         assertThat(orders.effects).isEmpty();
+    }
+
+    /** Each cancel of all stops holds up the next for 50 ms, so the last call waits for longer than any timeout. */
+    @Test
+    void answersALongPipeline() throws Exception {
+        int callCount = 25;
+        fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
+
+        for (int index = 0; index < callCount; index++) {
+            connection.sendRequests(fixture.signRequest("DELETE", path, "symbol=M1&recvWindow=" + (5_000 + index)));
+        }
+
+        assertThat(connection.readStatuses(callCount)).containsOnly(200);
     }
 
     @Test

@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import java.io.IOException;
@@ -48,7 +47,6 @@ class PipelinedTargetTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-web-05", message = "statuses of the pipelined calls")
     void refusesNoCallAfterPipelinedAmendsUnderRulesVersion3() throws IOException {
         fixture.shard.orders.rulesVersion = 3;
         connection.call(fixture.signRequest("PUT", "v1/order", AMEND + "first"));
