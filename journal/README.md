@@ -263,7 +263,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | fixed | A restore makes revoked keys valid again |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | fixed | A stop order is cancelled with `MARGIN` after a gap in the prices |
 | [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
-| [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
+| [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | fixed | Pipelined amends and algo cancels get later calls refused |
 | [record-03-unanswered-login-takes-session](bugs/record-03-unanswered-login-takes-session.md) | open | A login without a reply can take the session |
 | [review-02-false-claim-after-recovery](bugs/review-02-false-claim-after-recovery.md) | open | A gateway's false report of the announced generation retires an operator |
 | [stall-five-operators](bugs/stall-five-operators.md) | open | With five operators, one load thread fell 40 to 49 s behind |

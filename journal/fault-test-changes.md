@@ -449,3 +449,5 @@ The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster 
 | Its case `BESIDE_AN_EMPTY_DISK` no longer expects a cluster without a leader | That wait was a cost of the fence. The case now requires progress without a repaired disk, and still checks every released entry |
 | The two tests of `RecoveryTest` that compare terms are back | Unchanged, one as an expected failure |
 | `TestCluster` can roll back its witness alone; `RandomizedDeclarationTest` | Additive |
+
+`PipelinedTargetTest.refusesNoCallAfterPipelinedAmendsUnderRulesVersion3` is no longer an expected failure. `ScriptedOrders` keeps the last order id with each call id, as the engine does. No assertion changed.
