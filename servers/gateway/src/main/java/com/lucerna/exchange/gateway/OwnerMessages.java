@@ -27,6 +27,7 @@ import com.lucerna.exchange.protocol.sbe.ReadEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestSecretDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.protocol.sbe.ScopesEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.function.IntPredicate;
@@ -105,9 +106,12 @@ final class OwnerMessages {
         return new UnsafeBuffer(writer.getBuffer(), 0, MessageWriter.getMessageLength(reply));
     }
 
-    /** Returns the {@code OwnerReply} at {@code offset} without the revoked keys. Only its fees need no read scope. */
+    /** Returns the {@code OwnerReply} at {@code offset} without the scopes of revoked keys. Only its fees need no read scope. */
     static DirectBuffer filterOwnerReply(DirectBuffer buffer, int offset, boolean mayRead, IntPredicate isKeyRevoked) {
         OwnerReplyDecoder owner = Messages.wrapDecoder(new OwnerReplyDecoder(), buffer, offset);
+        if (mayRead) {
+            return clearRevokedScopes(owner, offset, isKeyRevoked);
+        }
         var writer = new MessageWriter();
         OwnerReplyEncoder reply =
                 writer.begin(new OwnerReplyEncoder()).ownerId(owner.ownerId()).feeTier(owner.feeTier());
@@ -117,45 +121,24 @@ final class OwnerMessages {
                 .feeTier(tier.feeTier())
                 .makerFeePpm(tier.makerFeePpm())
                 .takerFeePpm(tier.takerFeePpm()));
-        if (mayRead) {
-            copyRows(owner, reply, isKeyRevoked);
-        } else {
-            reply.subAccountsCount(0);
-            reply.keysCount(0);
-            reply.controlsCount(0);
-        }
+        reply.subAccountsCount(0);
+        reply.keysCount(0);
+        reply.controlsCount(0);
         return new UnsafeBuffer(writer.getBuffer(), 0, MessageWriter.getMessageLength(reply));
     }
 
-    /** Copies the groups after the fee tiers. The engine takes a key for valid if a restore has lost its revocation. */
-    private static void copyRows(OwnerReplyDecoder owner, OwnerReplyEncoder reply, IntPredicate isKeyRevoked) {
-        int subAccountsOffset = owner.limit();
+    /** Copies {@code owner}. The engine takes a key for valid if a restore has lost its revocation, and its owner needs the id to revoke it again. */
+    private static DirectBuffer clearRevokedScopes(OwnerReplyDecoder owner, int offset, IntPredicate isKeyRevoked) {
+        var copy = new UnsafeBuffer(new byte[Messages.HEADER_BYTES + owner.sbeDecodedLength()]);
+        copy.putBytes(0, owner.buffer(), offset, copy.capacity());
+        owner.feeTiers().forEach(OwnerReplyDecoder.FeeTiersDecoder::sbeSkip);
         owner.subAccounts().forEach(OwnerReplyDecoder.SubAccountsDecoder::sbeSkip);
-        appendBytes(reply, owner, subAccountsOffset);
-        OwnerReplyDecoder.KeysDecoder keys = owner.keys();
-        OwnerReplyEncoder.KeysEncoder rows = reply.keysCount(keys.count());
-        for (OwnerReplyDecoder.KeysDecoder key : keys) {
-            if (!isKeyRevoked.test(key.keyId())) {
-                int rowLength = OwnerReplyEncoder.KeysEncoder.sbeBlockLength();
-                rows.next();
-                reply.buffer()
-                        .putBytes(
-                                reply.limit() - rowLength,
-                                owner.buffer(),
-                                owner.limit() - key.actingBlockLength(),
-                                rowLength);
+        for (OwnerReplyDecoder.KeysDecoder key : owner.keys()) {
+            if (isKeyRevoked.test(key.keyId())) {
+                new ScopesEncoder().wrap(copy, key.scopes().offset() - offset).clear();
             }
         }
-        rows.resetCountToIndex();
-        int controlsOffset = owner.limit();
-        owner.controls().forEach(OwnerReplyDecoder.ControlsDecoder::sbeSkip);
-        appendBytes(reply, owner, controlsOffset);
-    }
-
-    /** Appends what {@code owner} has decoded since {@code startOffset}. */
-    private static void appendBytes(OwnerReplyEncoder reply, OwnerReplyDecoder owner, int startOffset) {
-        reply.buffer().putBytes(reply.limit(), owner.buffer(), startOffset, owner.limit() - startOffset);
-        reply.limit(reply.limit() + owner.limit() - startOffset);
+        return copy;
     }
 
     /** Keeps the request's signature in {@code client}, and returns the read of the public key that must verify it. */

@@ -6,7 +6,6 @@ import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.RiskLevel;
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -28,24 +27,26 @@ class OwnerMessagesTest {
     }
 
     @Test
-    void listsNoKeyWhoseRevocationARestoreHasLost() {
-        assertThat(filterReply(/* revokedKeyId= */ 0)).isEqualTo(encodeReply(7, 8, 9));
-        assertThat(filterReply(/* revokedKeyId= */ 8)).isEqualTo(encodeReply(7, 9));
+    void listsAKeyWithoutScopesIfARestoreHasLostItsRevocation() {
+        assertThat(filterReply(/* revokedKeyId= */ 0)).isEqualTo(encodeReply(/* keyIdWithoutScopes= */ 0));
+        assertThat(filterReply(/* revokedKeyId= */ 8)).isEqualTo(encodeReply(/* keyIdWithoutScopes= */ 8));
     }
 
     private static DirectBuffer filterReply(int revokedKeyId) {
         return OwnerMessages.filterOwnerReply(
-                encodeReply(7, 8, 9), 0, /* mayRead= */ true, keyId -> keyId == revokedKeyId);
+                encodeReply(/* keyIdWithoutScopes= */ 0), 0, /* mayRead= */ true, keyId -> keyId == revokedKeyId);
     }
 
-    private static DirectBuffer encodeReply(int... keyIds) {
+    private static DirectBuffer encodeReply(int keyIdWithoutScopes) {
         var writer = new MessageWriter();
         OwnerReplyEncoder reply =
                 writer.begin(new OwnerReplyEncoder()).ownerId(2).feeTier(1);
         reply.feeTiersCount(1).next().feeTier(1).makerFeePpm(2).takerFeePpm(3);
         reply.subAccountsCount(1).next().accountId(4).name("bot").cash(5);
-        OwnerReplyEncoder.KeysEncoder keys = reply.keysCount(keyIds.length);
-        Arrays.stream(keyIds).forEach(keyId -> keys.next().keyId(keyId).creatorKeyId(2 * keyId));
+        OwnerReplyEncoder.KeysEncoder keys = reply.keysCount(3);
+        for (int keyId = 7; keyId <= 9; keyId++) {
+            keys.next().keyId(keyId).creatorKeyId(2 * keyId).scopes().trade(keyId != keyIdWithoutScopes);
+        }
         reply.controlsCount(1).next().level(RiskLevel.KEY).targetId(8).preventsSelfTrades(Flag.YES);
         return new UnsafeBuffer(writer.getBuffer(), 0, MessageWriter.getMessageLength(reply));
     }

@@ -82,11 +82,15 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                 registry.findLatestCheckpoint()
                         .map(CheckpointCertificate::checkpoint)
                         .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));
-                checkKeyChangesAreHeld(deployment, registry.readAllKeyChanges(), waitingOperators);
+                checkKeyChangesAreHeld(
+                        deployment,
+                        registry.readAllKeyChanges(),
+                        listContinuingOperators(waitingOperators, initialStatuses));
             } catch (RegistryUnavailableException _) {
                 checkCertifiedEpochIsHeld(waitingOperators, initialStatuses);
                 System.out.println(
-                        "The registry does not answer, so only the operators' certificates were checked. If the registry has a later checkpoint, settlement will need 'lucerna restore'.");
+                        "The registry does not answer, so only the operators' certificates were checked. If the registry has a later checkpoint, settlement will need 'lucerna restore'."
+                                + " The changes of keys were not checked: after a rollback, a revoked key could work again, and a lost key's secret go to another trader. Start the registry first if you can.");
             }
         }
         String waitingNames =
@@ -118,12 +122,29 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                 + (declaration.areArchivesLost() ? "" : "the present recovery of ") + waitingNames);
     }
 
+    /** Returns the operators of the waiting clusters that no waiting one misses. Any of them can lead after the declaration. */
+    static List<Node> listContinuingOperators(List<Node> waitingOperators, Map<Node, JsonNode> statuses) {
+        return statuses.keySet().stream()
+                .filter(node ->
+                        waitingOperators.stream().anyMatch(waiting -> waiting.generation() == node.generation()))
+                .filter(node -> waitingOperators.contains(node)
+                        || waitingOperators.stream()
+                                .noneMatch(waiting ->
+                                        awaitsServer(Objects.requireNonNull(statuses.get(waiting)), node.getName())))
+                .toList();
+    }
+
+    private static boolean awaitsServer(JsonNode status, String name) {
+        return status.path("awaitedServers")
+                .valueStream()
+                .anyMatch(awaited -> awaited.asString().equals(name));
+    }
+
     /** A waiting operator executes no entry, so only its log can show that. The one with the longest log will lead. */
-    private static void checkKeyChangesAreHeld(
-            Deployment deployment, KeyChanges registered, List<Node> waitingOperators) {
+    private static void checkKeyChangesAreHeld(Deployment deployment, KeyChanges registered, List<Node> operators) {
         List<String> lostChanges = List.of();
         List<String> remoteNames = new ArrayList<>();
-        for (Node operator : waitingOperators) {
+        for (Node operator : operators) {
             Path directory = deployment.getDataDirectory(operator.getName());
             if (!Files.isDirectory(directory) || !OfflineLogReader.hasLog(new DirectVolume(directory))) {
                 remoteNames.add(operator.getName());
@@ -141,7 +162,7 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
             }
         }
         if (remoteNames.isEmpty()) {
-            throw new UserInputException("the waiting operators lack " + String.join(", ", lostChanges)
+            throw new UserInputException("the running operators lack " + String.join(", ", lostChanges)
                     + ", so they would accept a revoked key, or give a lost key's secret to another trader;"
                     + " start the missing operator, or run 'lucerna restore'");
         }
@@ -258,8 +279,6 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
                 ? status.path("alarms")
                         .valueStream()
                         .anyMatch(alarm -> alarm.asString().contains(ArchivePin.DECLARATION_COMMAND))
-                : status.path("awaitedServers")
-                        .valueStream()
-                        .anyMatch(name -> name.asString().equals(serverName));
+                : awaitsServer(status, serverName);
     }
 }

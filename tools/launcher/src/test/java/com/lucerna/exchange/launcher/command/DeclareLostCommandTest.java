@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher.command;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +70,26 @@ class DeclareLostCommandTest {
     void refusesIfTheSnapshotIsSavedButNotLoaded() {
         assertThatThrownBy(() -> checkStatuses(createStatus(9, 8), FIRST, createStatus(0, 0)))
                 .hasMessageContaining("load it from operator-1-1");
+    }
+
+    @Test
+    void searchesKeyChangesInEveryLogThatTheRecoveryHears() {
+        Node waiting = WAITING.getFirst();
+        JsonNode followerStatus = createStatus(9, 9);
+        Map<Node, JsonNode> statuses = Map.of(
+                waiting,
+                JsonMapper.shared()
+                        .valueToTree(Map.of(
+                                "awaitedServers", List.of(WAITING.getLast().getName()))),
+                WAITING.getLast(),
+                followerStatus,
+                FIRST,
+                followerStatus,
+                Node.ofOperator(2, 0),
+                followerStatus);
+
+        assertThat(DeclareLostCommand.listContinuingOperators(List.of(waiting), statuses))
+                .containsExactlyInAnyOrder(waiting, FIRST);
     }
 
     @Test
