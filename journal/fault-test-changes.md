@@ -372,7 +372,7 @@ A model tester read these changes. It found the second weaker, and two changes t
 
 ## Stale marks under rules version 6
 
-The first fix weakened tests, and a model that wrote none of them restored those as expected failures. Most of that fix [was then undone](outage-prices.md#rules-version-6). Nobody else has read the changes below.
+The first fix weakened tests, and a model that wrote none of them restored those as expected failures. Most of that fix [was then undone](outage-prices.md#rules-version-6). A model tester has read the changes below, except the last three rows.
 
 | Test | Change |
 | --- | --- |
@@ -386,6 +386,7 @@ The first fix weakened tests, and a model that wrote none of them restored those
 | That class: the failed hedge, the held gains, the winner's stale position, and the charge to the gap's market | They expect the haircut at once. The failed hedge needs a gap now, since small steps leave no deficit. In one case the fund keeps 120 that the reopening makes unnecessary |
 | That class, after [the deferral of a hedge was removed](bugs/r6-money3-01-deferred-hedge-draws-fund-without-gap.md) | **Weaker.** `markFromBeforeAnOutageLiquidatesNoHedgedAccount` is an expected failure again, and a new test checks that account's equity. The boundary of `hedgedAccountKeepsItsEquityAndNoMoneyMoves` is 10% for 15%. The test of a stop that restored the deferral is removed |
 | `GainHoldScenarioTest.accountUnderItsMarginKeepsTheEquityShareOfItsOtherPositions` | It also reports the second market after the outage, because a stale position now keeps its whole maintenance margin. The assertions are the same |
+| Gaps in this table, which a model tester found | The dropped check of the draw had hidden [a bug](bugs/r6-money3-02-held-reserve-pays-beyond-cap.md), and is back. **Weaker:** the removed `marketWithoutAPriceProtectsUntilItsReport` had asserted that a hedge that holds is never bankrupt, and the overstated gain has no test for the three causes other than a halt |
 
 ## Clocks, silent gateways and the registry's journal
 
