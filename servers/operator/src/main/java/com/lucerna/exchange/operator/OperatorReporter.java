@@ -236,15 +236,20 @@ final class OperatorReporter {
                     "The full log has entries that no archive has, so no snapshot replaces it. Start the archive. Only if its disk is lost for good, run '"
                             + ArchivePin.DECLARATION_COMMAND + "'.");
         }
-        if (raft.isRecovered()) {
-            // No archive reports to an operator that recovers.
+        // An operator that recovers or is partitioned misses the archives' progress. A retired one, or one with a full
+        // log, may have no leader.
+        boolean reportsArchives = raft.isRecovered()
+                && (raft.hasLiveLeader()
+                        || replica.getControlEntries().isRetired()
+                        || consensus.logSpace.isExhausted());
+        if (reportsArchives) {
             consensus
                     .standbys
                     .getArchivePin()
                     .findAlarm(replica.getProgress().getVerifiedPosition(), clock.nanoTime())
                     .ifPresent(alarms::add);
         }
-        if (raft.isRecovered() && replica.getControlEntries().isActivated()) {
+        if (reportsArchives && replica.getControlEntries().isActivated()) {
             consensus
                     .standbys
                     .getArchivePin()

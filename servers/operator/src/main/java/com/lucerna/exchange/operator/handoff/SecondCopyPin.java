@@ -91,7 +91,7 @@ public final class SecondCopyPin {
                 .filter(sample -> isEnabled() && sample.isCoveredBy(firstCopySupplier.get()))
                 .map(sample -> ALARM_PREFIX + sample.describeDelay(nowNs)
                         + (sample.logIndex() < baseIndex
-                                ? "; the log was short of space and is pruned, so one disk holds that history."
+                                ? "; this operator's log no longer has that entry, so only one disk may hold it."
                                 : "; the log is kept while it has space.")
                         + " Start the missing archive, or remove it.");
     }

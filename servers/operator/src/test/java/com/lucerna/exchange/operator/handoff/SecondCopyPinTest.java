@@ -66,6 +66,14 @@ class SecondCopyPinTest {
         assertThat(pin.isCopyMissing(41)).isTrue();
     }
 
+    /** A standby prunes without this pin, and a snapshot replaces a log, whatever their free space. */
+    @Test
+    void alarmAboutAPrunedEntryClaimsNoShortageOfSpace() {
+        assertThat(pin.findAlarm(50, 200 * SECOND_NS).orElseThrow())
+                .contains("this operator's log no longer has that entry")
+                .doesNotContain("space");
+    }
+
     @Test
     void declarationReleasesIt() {
         firstCopy.declareArchivesLost();

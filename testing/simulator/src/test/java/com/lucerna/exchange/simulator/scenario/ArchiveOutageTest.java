@@ -192,6 +192,31 @@ class ArchiveOutageTest {
         });
     }
 
+    @Test
+    void partitionedOperatorAdvisesNoDeclarationWhileAnArchiveIsCurrent() {
+        assertPasses(3, 500, simulation -> {
+            simulation.waitUntilHealthy();
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            operators.forEach(OperatorServer::expectArchive);
+            simulation.runForMs(1_500);
+            OperatorServer follower = Scripts.listFollowers(simulation).getFirst();
+            Runnable heal = simulation.injector.partitionHosts(
+                    List.of(follower.getHost()),
+                    simulation.listServerHosts().stream()
+                            .filter(host -> !host.equals(follower.getHost()))
+                            .toList());
+
+            for (int count = 0; count < 17; count++) {
+                Scripts.getLeader(simulation).reportArchivedLog();
+                simulation.runForMs(1_000);
+            }
+
+            assertThat(follower.createReport().alarms())
+                    .noneMatch(alarm -> alarm.contains(ArchivePin.DECLARATION_COMMAND));
+            heal.run();
+        });
+    }
+
     /** An exhausted log takes only epoch ends, so the snapshot that the operators load has its last position. */
     @Test
     void archiveFreesAnExhaustedLogAfterARestart() {
