@@ -34,7 +34,7 @@ The first fix removed the pause, credited a stale hedge with up to half its noti
 
 **The rule now: a stale mark postpones no loss.** After the grace period an account is liquidated in time, and its deficit is covered at once. Only the stale position itself and the payment to its account wait.
 
-Four pairs of wishes conflict. In each proof, two histories have the same inputs up to a decision, so the engine decides both alike.
+Four pairs of wishes conflict, the second only without a refund. In each proof, two histories have the same inputs up to a decision, so the engine decides both alike.
 
 | Wishes | Proof | Choice |
 | --- | --- | --- |
@@ -43,7 +43,11 @@ Four pairs of wishes conflict. In each proof, two histories have the same inputs
 | Delay nothing for another market's price; make the order of reports irrelevant | Market 1 has reported, and market 2 reports later or never. If it never does, a stop in market 1 must take the bid now. If it does, the bid may be due to an order that depends on both prices | Stops fire, since their owners could send the same order themselves. The scan waits, since it moves third parties' money |
 | Fire a stop beside a halted position; pass none of that position's collateral on | The best bid is below the index, and is an honest maker's or an accomplice's | Fire within a tenth of the freed margin, and above the halted position's maintenance margin. A blocked stop costs that collateral far more when the fall continues |
 
-A model tester read the proofs. The second leaves a refund possible. The third covers stops, but not the scan's pause for a halted market or for one without open interest.
+A model tester read the proofs. They show that these wishes conflict, and not that every remaining bug is unavoidable:
+
+- The first and the fourth hold.
+- The second shows only that a haircut must be collected at once. A refund would serve both wishes, so the kept haircut is unbuilt work.
+- The third holds for stops. For the scan it needs a report that can still change the outcome. No report moves a halted mark, and a market without open interest is in nobody's equity, yet each paused the scan for about 28 s on real processes. Those two delays can be fixed.
 
 A deferral for hedges remained at first, and this file called it the longest that is safe. [That was wrong](bugs/r6-money3-01-deferred-hedge-draws-fund-without-gap.md): the live and the stale positions each move once before the account is flat,
 so only the whole maintenance margin covers both. No deferral is left, and no close may spend the stale positions' maintenance margin.

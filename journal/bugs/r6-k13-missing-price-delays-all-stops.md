@@ -9,7 +9,7 @@ It was a documented limit, and a model tester showed it on real processes. After
 **Fix.** Rules version 6 does not pause triggers. A stop waits for its own market's mark, and for its account's others only if it adds to a position or is fill-or-kill.
 
 **What remains.** The risk scan still pauses, so bankrupt accounts wait as long as the grace period spares solvent ones. Meanwhile a winner can lose its gain to an accomplice in another market's move.
-[The proof](../outage-prices.md#rules-version-6) shows that a scan without the pause depends on the order of the reports.
+[The proof](../outage-prices.md#rules-version-6) needs a report that can still change the outcome. It does not cover the pause for a halted market, or for one without open interest.
 
 **Cost.** The order of the first reports [decides which stop reaches a book first](r6-stale-01-report-order-changes-balances.md).
 
