@@ -153,10 +153,14 @@ public final class RaftCore implements RaftNode {
         if (MessageFields.decodeFlag(request.isPreVoteRaw())) {
             election.onPreVoteRequest(peerId, request.term(), candidateLast);
         } else {
-            boolean wasFollowing = state.hasLiveLeader() && !state.isLeader() && state.getLeaderId() != peerId;
+            // A request of the current term is a late one from the loser of its election.
+            boolean isSuccessor = request.term() > state.getTerm()
+                    && state.hasLiveLeader()
+                    && !state.isLeader()
+                    && state.getLeaderId() != peerId;
             state.observeTerm(request.term());
             election.onVoteRequest(peerId, request.term(), candidateLast);
-            if (wasFollowing && request.term() == state.getTerm()) {
+            if (isSuccessor) {
                 election.replaceSuccessorIfBehind(candidateLast);
             }
         }

@@ -2,7 +2,10 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.consensus.codec.MessageHeaderEncoder;
+import com.lucerna.exchange.consensus.codec.VoteRequestEncoder;
 import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,6 +13,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are simulated, with a round trip of 2 to 4 ms and a sync of 1 ms. */
 class ElectionTest {
+    @Test
+    void lateVoteRequestOfALostElectionKeepsTheLeader() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        long term = cluster.getRaft(leaderId).getTerm();
+        var buffer = new UnsafeBuffer(new byte[256]);
+        // The zeroed fields mean an empty log and no pre-vote.
+        var request = new VoteRequestEncoder()
+                .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                .term(term);
+
+        cluster.getRaft(cluster.getPeer(leaderId, 1))
+                .onMessage(cluster.getPeer(leaderId, 2), buffer, 0, request.limit());
+        cluster.run(500);
+
+        assertThat(cluster.getRaft(leaderId).getTerm()).isEqualTo(term);
+        assertThat(cluster.findLeader()).isEqualTo(leaderId);
+    }
+
     @ParameterizedTest(name = "nodeCount={0} isLinkClosed={1}")
     @CsvSource({"3, false, 125", "5, false, 135", "3, true, 25", "5, true, 35"})
     void replacesFailedLeaderInOneTerm(int nodeCount, boolean isLinkClosed, long maxGapMs) {
