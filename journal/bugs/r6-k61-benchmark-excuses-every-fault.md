@@ -12,6 +12,8 @@ State: fixed.
 In a file of faults, only those with `majority = "down"` count. P8 allows other explicit refusals, which each phase's bound `refused` limits.
 A market in which every subscriber had a gap already made P2 `unchecked`, which fails the run.
 
+**Failed attempt.** The 60 s first began after the rejoin, so a majority that never rejoined was exempt. A model reviewer noticed that.
+
 **Cost.** None for the exchange.
 
-**Test.** `AvailabilityCheckerTest.excusesARecoveryOnlyUntilServiceResumes`, and two stricter rows of `ReportTest.checksAvailabilityAgainstFaultFile`.
+**Test.** `AvailabilityCheckerTest.excusesARecoveryOnlyUntilServiceResumes`, `ReportTest.excusesNoRefusalOverAMinuteAfterAFaultWhileAMajorityHasNotRejoined`, and two stricter rows of `ReportTest.checksAvailabilityAgainstFaultFile`.

@@ -36,7 +36,7 @@ final class TimelineChecks {
                 .map(second -> new AvailabilityChecker.Second(
                         second.offeredCount, second.receivedCount, second.noMajorityCount))
                 .toList();
-        var checker = new AvailabilityChecker(seconds, listIntervals(results, Metric.OUTAGE), violations);
+        var checker = new AvailabilityChecker(seconds, listOutages(results), violations);
         listIntervals(results, Metric.NO_MAJORITY).forEach(checker::checkMajorityLoss);
         checker.checkRefusals();
         listIntervals(results, Metric.UPGRADE)
@@ -44,6 +44,18 @@ final class TimelineChecks {
         return results.processes.stream().anyMatch(process -> process.workerIndex() == ProcessResult.CONTROLLER_INDEX)
                 ? List.of()
                 : List.of("P5, P6 and P9: the controller's result is missing");
+    }
+
+    /** Ends each outage with the last fault that was undone in it, so that the checker's limit applies to the rejoin. */
+    private static List<AvailabilityChecker.Interval> listOutages(MergedResults results) {
+        return listIntervals(results, Metric.OUTAGE).stream()
+                .map(outage -> new AvailabilityChecker.Interval(
+                        outage.startSeconds(),
+                        listIntervals(results, Metric.FAULT).stream()
+                                .mapToDouble(AvailabilityChecker.Interval::endSeconds)
+                                .filter(endSeconds -> endSeconds <= outage.endSeconds())
+                                .reduce(outage.startSeconds(), Math::max)))
+                .toList();
     }
 
     private static List<AvailabilityChecker.Interval> listIntervals(MergedResults results, Metric metric) {

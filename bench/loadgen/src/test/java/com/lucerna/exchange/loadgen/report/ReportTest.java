@@ -158,6 +158,26 @@ final class ReportTest {
     }
 
     @Test
+    void excusesNoRefusalOverAMinuteAfterAFaultWhileAMajorityHasNotRejoined() throws IOException {
+        WorkloadSource source = Workloads.loadSmoke(1, "phase.crash.duration_s=100");
+        RunContext context = createContext(source, 1);
+        var recorder = new LoadRecorder(context.getWorkload());
+        for (long timeMs = 2_500; timeMs < 90_000; timeMs += 1_000) {
+            recorder.recordRefusal(0, timeMs * MILLISECOND_NS, Refusal.NO_MAJORITY, false);
+        }
+        writeResult(context, source, 0, recorder);
+        RunContext controller = createContext(source, 1);
+        controller.observations().addInterval(Metric.FAULTS_CONTROLLED, 0, 0, 1);
+        controller.observations().addInterval(Metric.FAULT, 2, 5, 0);
+        controller.observations().addInterval(Metric.OUTAGE, 2, 95, 0);
+        writeResult(controller, source, ProcessResult.CONTROLLER_INDEX, null);
+
+        assertThat(mergeResults(source).get("violations").toString())
+                .contains("P8", "second=65")
+                .doesNotContain("second=64");
+    }
+
+    @Test
     void convertsFaultTimesToRunSeconds() throws IOException {
         assertThat(readFaults("[[fault]]\nstart_time = 1800000002.5\nend_time = 1800000004", 1_800_000_000_000L))
                 .containsExactly(new ExternalFault(2.5, 4, false));
