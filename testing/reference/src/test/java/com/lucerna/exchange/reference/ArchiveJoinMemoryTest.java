@@ -98,6 +98,7 @@ final class ArchiveJoinMemoryTest {
                     () -> 0,
                     Runnable::run,
                     Runnable::run,
+                    Runnable::run,
                     () -> 0);
             System.out.println(STATE_MARKER);
             indexer.requestPosition(2);

@@ -309,6 +309,85 @@ final class HistoryIndexTest {
     }
 
     @Test
+    void indexesNewEntriesDuringAndAfterTheRebuildForAFilledHole() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            List<Runnable> tasks = startSuspendedRebuild(history);
+            history.appendEntries(250, 300);
+            assertThat(history.readPage(0, HistoryQuery.TRADES).gaps()).hasSize(1);
+
+            resumeRebuild(history, tasks);
+            history.appendEntries(300, history.getEntryCount());
+
+            checkWholeHistory(history);
+            assertThat(directory.resolve("index/replacement")).doesNotExist();
+            history.restartIndexer();
+            checkWholeHistory(history);
+        }
+    }
+
+    @Test
+    void restartsTheRebuildForASecondFilledHole() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.archiveEntries(0, 50);
+            history.archiveEntries(100, 150);
+            history.archiveEntries(200, history.getEntryCount());
+            List<Runnable> tasks = new ArrayList<>();
+            history.rebuildExecutor = tasks::add;
+            history.fillHole(50, 100);
+            history.rebuildExecutor = Runnable::run;
+            tasks.removeFirst().run();
+
+            history.fillHole(150, 200);
+
+            checkWholeHistory(history);
+        }
+    }
+
+    @Test
+    void keepsTheGapOfAnUnfilledHoleInTheRebuiltIndex() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.archiveEntries(0, 50);
+            history.archiveEntries(100, 150);
+            history.archiveEntries(200, history.getEntryCount());
+
+            history.fillHole(50, 100);
+
+            assertThat(history.readPage(0, HistoryQuery.TRADES).gaps()).hasSize(1);
+        }
+    }
+
+    @Test
+    void rebuildsInPlaceAfterATruncationDuringTheRebuild() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            List<Runnable> tasks = startSuspendedRebuild(history);
+            history.writer.truncateLog(240);
+            assertThat(history.indexer.getIndexedState().position()).isZero();
+            history.indexer.doWork();
+
+            resumeRebuild(history, tasks);
+            history.appendEntries(239, history.getEntryCount());
+
+            checkWholeHistory(history);
+        }
+    }
+
+    /** Fills a hole in an index that ends at position 250, and returns the tasks of the rebuild without running them. */
+    private static List<Runnable> startSuspendedRebuild(ArchivedHistory history) throws IOException {
+        history.archiveEntries(0, 100);
+        history.archiveEntries(200, 250);
+        List<Runnable> tasks = new ArrayList<>();
+        history.rebuildExecutor = tasks::add;
+        history.fillHole(100, 200);
+        return tasks;
+    }
+
+    private static void resumeRebuild(ArchivedHistory history, List<Runnable> tasks) {
+        history.rebuildExecutor = Runnable::run;
+        assertThat(tasks).isNotEmpty();
+        tasks.forEach(Runnable::run);
+    }
+
+    @Test
     void closesAHoleThatATruncationOfTheLogRemoves() throws IOException {
         try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
             history.archiveEntries(0, 100);

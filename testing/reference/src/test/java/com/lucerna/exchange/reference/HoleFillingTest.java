@@ -3,7 +3,6 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryQuery;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 final class HoleFillingTest {
     /** An archive refuses history reads while its index trails its log. */
     @Test
-    @ExpectedFailure(bug = "r6-k47-index-rebuild-refuses-reads", message = "the indexed position during the fill")
     void indexStaysCurrentWhileAnOldHoleIsFilled(@TempDir Path directory) throws IOException {
         try (var history = new ArchivedHistory(directory, 3, 400)) {
             history.archiveEntries(0, 100);
