@@ -18,4 +18,4 @@ second one's files replace the first's. The file `truncated-from` stays until th
 **Open.** A restarted archive replays from its last snapshot before it answers, and an archive of the earlier release cannot execute new rules. At 1,000,000 requests a second
 the remedy is a faster index. Neither was attempted.
 
-**Tests.** `HoleFillingTest.indexStaysCurrentWhileAnOldHoleIsFilled`, and in `HistoryIndexTest`, `indexesNewEntriesDuringAndAfterTheRebuildForAFilledHole` and the three tests after it. No test shows the open cases.
+**Tests.** `HoleFillingTest.indexStaysCurrentWhileAnOldHoleIsFilled`, and in `HistoryIndexTest`, `indexesNewEntriesDuringAndAfterTheRebuildForAFilledHole` and the three tests after it. `HoleFillingTest.completeIndexIsCurrentAfterARestart` is an expected failure.

@@ -293,7 +293,7 @@ final class ArchivedHistory implements AutoCloseable {
         }
     }
 
-    private HistoryIndexer createIndexer() {
+    HistoryIndexer createIndexer() {
         return new HistoryIndexer(
                 log,
                 () -> statePositions.stream()

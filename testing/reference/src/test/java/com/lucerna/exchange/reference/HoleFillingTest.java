@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,24 @@ final class HoleFillingTest {
                         .isEqualTo(history.getEntryCount());
             }
             assertThat(history.readPage(0, HistoryQuery.TRADES).gaps()).isEmpty();
+        }
+    }
+
+    /** A handoff to new rules needs a restart of the archive, which then replays from its last snapshot. */
+    @Test
+    @ExpectedFailure(bug = "r6-k47-index-rebuild-refuses-reads", message = "the indexed position after the restart")
+    void completeIndexIsCurrentAfterARestart(@TempDir Path directory) throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, 400)) {
+            history.archiveEntries(0, history.getEntryCount());
+            history.indexer.onClose();
+
+            history.indexer = history.createIndexer();
+            history.indexer.requestPosition(history.getEntryCount());
+            history.indexer.doWork();
+
+            assertThat(history.indexer.getIndexedState().position())
+                    .as("the indexed position after the restart")
+                    .isEqualTo(history.getEntryCount());
         }
     }
 }
