@@ -17,3 +17,6 @@ Its tests had no rollback to between two declarations, and always kept a third o
 
 **Tests.** In `AbandonedHistoryTest`: `twoDeclaredNodesFormAMajorityWithoutTheThird`, `rollbackToBetweenTwoDeclarationsLosesNoEntryOfAnAnsweringNode` and `witnessThatMissedADeclarationIsEvidence`.
 `RandomizedDeclarationTest` mixes declarations, rejoins, rollbacks and wrong clocks. All failed with the fence.
+
+**Runs.** Without the fence, the scripts of fence3-02 and fence3-03 passed in one run each, and that of fence3-01 in four of five. In the other, on an overloaded machine, the restarted gateway's process
+ran but did not answer for 40 s. The operator waited for it, with the right alarm, and trading resumed after a restart. That run's logs were not kept, and the cause is unknown.
