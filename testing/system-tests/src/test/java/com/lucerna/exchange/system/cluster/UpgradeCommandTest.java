@@ -14,6 +14,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
+import com.lucerna.exchange.launcher.upgrade.UpgradeCommand;
 import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
 import com.lucerna.exchange.system.settlement.CommandRun;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** What {@code upgrade run} does besides the handoff. */
 final class UpgradeCommandTest {
@@ -83,6 +85,28 @@ final class UpgradeCommandTest {
 
             assertThat(cluster.getDeployment().listGenerations()).containsExactly(1, 2);
             assertThat(cluster.listGenerations()).containsExactly(2);
+        }
+    }
+
+    @Test
+    void startCreatesAClusterAfterARunThatWasInterruptedAfterItsHandoff() {
+        try (var exchange = new TestExchange(directory, EPOCH_LENGTH_MS)) {
+            LocalCluster cluster = exchange.start().getCluster();
+            var run = new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), line -> {
+                if (line.startsWith("Retired")) {
+                    throw new CancellationException();
+                }
+            });
+            assertThatThrownBy(() -> run.upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT))
+                    .isInstanceOf(CancellationException.class);
+
+            new CommandLine(new UpgradeCommand())
+                    .execute(
+                            "start",
+                            "--dir",
+                            cluster.getDeployment().directory().toString());
+
+            assertThat(cluster.listGenerations()).containsExactly(2, 3);
         }
     }
 

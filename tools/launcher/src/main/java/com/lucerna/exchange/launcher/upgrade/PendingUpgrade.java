@@ -35,6 +35,14 @@ public record PendingUpgrade(int generation, String request) {
         DurableFiles.deleteFile(getFile(deployment));
     }
 
+    /** Ends the record of a cluster that has taken over, of which only {@code upgrade run} has steps left. */
+    static void recordEndIfActive(Deployment deployment, int activeGeneration) {
+        Path file = getFile(deployment);
+        if (Files.exists(file) && TomlFiles.read(file, PendingUpgrade.class).generation <= activeGeneration) {
+            recordEnd(deployment);
+        }
+    }
+
     private static Path getFile(Deployment deployment) {
         return deployment.directory().resolve("pending-upgrade.toml");
     }

@@ -102,6 +102,7 @@ public final class UpgradeCommand implements Subcommand {
         }
         int rulesVersion = build.getRulesVersion(cluster);
         int generation = ProvisioningLock.callWithUpgradeLock(cluster.getDeployment(), () -> {
+            PendingUpgrade.recordEndIfActive(cluster.getDeployment(), upgrade.findActiveGeneration());
             int standbyGeneration = hosts == null
                     ? upgrade.startOrFindStandby(build.getOperatorCount(cluster), build.createLauncher(), rulesVersion)
                     : upgrade.createOrFindStandby(hosts, rulesVersion, publicKeys.createProvisioner());
