@@ -10,4 +10,4 @@ State: fixed.
 
 **Cost.** None.
 
-**Test.** `OpenClusterBugTest.restartWithoutTheRegistryKeepsTheLastRegisteredEpoch`.
+**Test.** `OpenClusterBugTest.restartWithoutTheRegistryNamesNoFalseEpoch`.

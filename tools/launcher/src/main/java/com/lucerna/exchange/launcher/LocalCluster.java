@@ -2,7 +2,6 @@ package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.launcher.provision.NodeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -324,7 +323,7 @@ public final class LocalCluster implements AutoCloseable {
     /** A server's old host keeps its files, with the certificate that the move has revoked. */
     private boolean hasMovedAway(Node node) {
         return deployment.loadManifest().findMovedHost(node.getName()).isPresent()
-                && NodeFiles.isRevoked(deployment, node.getName());
+                && NodeCertificates.isRevoked(deployment, node.getName());
     }
 
     public Deployment getDeployment() {

@@ -34,7 +34,7 @@ class OpenClusterBugTest {
     }
 
     @Test
-    void restartWithoutTheRegistryKeepsTheLastRegisteredEpoch() {
+    void restartWithoutTheRegistryNamesNoFalseEpoch() {
         assertPassesUntraced(SHAPE, simulation -> {
             simulation.waitUntil(
                     "a registered checkpoint of epoch 4",

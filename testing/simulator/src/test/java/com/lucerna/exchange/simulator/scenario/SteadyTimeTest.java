@@ -183,6 +183,13 @@ class SteadyTimeTest {
     @ParameterizedTest(name = "wrongId={0} errorMs={1} isThirdRunning={2}")
     @CsvSource({"0, 3600000, false", "1, 3600000, false", "0, 3600000, true", "1, 3600000, true", "0, -3600000, false"})
     void restartWithOneWrongClockWaitsForTheThirdOperator(int wrongId, long errorMs, boolean isThirdRunning) {
+        assertWrongClockMovesNoTimer(wrongId, errorMs, isThirdRunning, /* gatewayErrorMs= */ 0);
+        // The gateways then disagree, so only the third operator can decide.
+        assertWrongClockMovesNoTimer(wrongId, errorMs, isThirdRunning, /* gatewayErrorMs= */ errorMs);
+    }
+
+    private static void assertWrongClockMovesNoTimer(
+            int wrongId, long errorMs, boolean isThirdRunning, long gatewayErrorMs) {
         assertTimerFiresOnTime(1, RulesVersion.CURRENT, simulation -> {
             List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
             Runnable repairThird =
@@ -190,8 +197,7 @@ class SteadyTimeTest {
             Runnable restart = FaultInjector.combineActions(
                     List.of(operators.get(0).kill(), operators.get(1).kill()));
             operators.get(wrongId).getHost().setClockOffsetMs(errorMs);
-            // Otherwise the gateways would decide.
-            simulation.gateways.getFirst().getHost().setClockOffsetMs(errorMs);
+            simulation.gateways.getFirst().getHost().setClockOffsetMs(gatewayErrorMs);
             simulation.runForMs(3_000);
             restart.run();
             simulation.runForMs(4_000);

@@ -5,6 +5,7 @@ import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
@@ -79,7 +80,8 @@ final class RemoveArchiveCommand implements Runnable {
         new LayoutCheck(cluster).checkSiteLoss(deployment.loadManifest().getSiteLayout(), Map.of(), removedArchives);
         // A revoked archive can no longer report, and the interrupted run that revoked it has passed this check.
         boolean isChecked = new PendingChanges(cluster).isStarted(Action.REMOVE_ARCHIVE, removedArchives)
-                && removedArchives.stream().anyMatch(archive -> NodeFiles.isRevoked(deployment, archive.getName()));
+                && removedArchives.stream()
+                        .anyMatch(archive -> NodeCertificates.isRevoked(deployment, archive.getName()));
         if (archives.size() > removedArchives.size() && !isLossAccepted && !isChecked) {
             checkHistoryIsCopied(removedArchives, readCurrentArchives(cluster, removedArchives));
         }

@@ -21,6 +21,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -186,7 +187,7 @@ public final class DeploymentBuilder {
     public static int getNextArchiveId(Deployment deployment) {
         List<Integer> archiveIds = deployment.listArchiveIds();
         int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
-        while (NodeFiles.isRevoked(deployment, Deployment.getArchiveName(archiveId))) {
+        while (NodeCertificates.isRevoked(deployment, Deployment.getArchiveName(archiveId))) {
             archiveId++;
         }
         return archiveId;

@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.Collection;
@@ -60,7 +61,7 @@ public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readin
     private boolean isRemovalPending(Node node) {
         return node.kind() == Node.Kind.GATEWAY
                 && isSuspended(cluster, node)
-                && NodeFiles.isRevoked(cluster.getDeployment(), node.getName());
+                && NodeCertificates.isRevoked(cluster.getDeployment(), node.getName());
     }
 
     private static boolean isSuspended(LocalCluster cluster, Node node) {

@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,7 +71,7 @@ final class LocalProvisioner implements Provisioner {
 
     @Override
     public void replaceKey(Deployment deployment, Node node, String host) {
-        if (!NodeFiles.isRevoked(deployment, node.getName())) {
+        if (!NodeCertificates.isRevoked(deployment, node.getName())) {
             NodeFiles.updatePin(deployment, node);
             return;
         }

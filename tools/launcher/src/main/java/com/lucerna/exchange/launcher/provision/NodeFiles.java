@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.storage.LogSettings;
@@ -15,7 +16,6 @@ import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,21 +55,12 @@ public final class NodeFiles {
 
     /** Revokes the present certificate of {@code nodeName} in {@code ca.pem}, which clients read, and in the manifest. */
     public static void revokeCertificate(Deployment deployment, String nodeName) {
-        deployment.updateManifest(draft -> draft.revokedCertificates.add(readSerialNumber(deployment, nodeName)));
+        deployment.updateManifest(
+                draft -> draft.revokedCertificates.add(NodeCertificates.readSerialNumber(deployment, nodeName)));
         CertificateAuthority authority = CertificateAuthority.load(deployment)
                 .revokeCertificate(PemCertificate.readText(deployment.getCertificateFile(nodeName)));
         DurableFiles.replaceFile(
                 deployment.getAuthorityCertificateFile(), authority.root().certificate(), DurableFiles.Access.PUBLIC);
-    }
-
-    /** Returns whether {@code nodeName} has a certificate in this directory that the manifest revokes. */
-    public static boolean isRevoked(Deployment deployment, String nodeName) {
-        return Files.exists(deployment.getCertificateFile(nodeName))
-                && deployment.loadManifest().revokedCertificates().contains(readSerialNumber(deployment, nodeName));
-    }
-
-    static String readSerialNumber(Deployment deployment, String nodeName) {
-        return readCertificate(deployment, nodeName).getSerialNumber().toString(16);
     }
 
     static void writeCertificate(Deployment deployment, Node node, String host, String publicKey) {
@@ -82,11 +73,7 @@ public final class NodeFiles {
 
     /** Pins the key of the present certificate, which an interrupted command can have written alone. */
     static void updatePin(Deployment deployment, Node node) {
-        PinnedKeys.fromDeployment(deployment).updatePin(readCertificate(deployment, node.getName()));
-    }
-
-    private static X509Certificate readCertificate(Deployment deployment, String nodeName) {
-        return PemCertificate.parseCertificate(PemCertificate.readText(deployment.getCertificateFile(nodeName)));
+        PinnedKeys.fromDeployment(deployment).updatePin(NodeCertificates.readCertificate(deployment, node.getName()));
     }
 
     /** Creates the empty log that lets an operator vote in its cluster's first election. */

@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ record NodeMoves(LocalCluster cluster, Map<Node, String> hostsByNode, Provisione
         DeploymentManifest manifest = deployment.loadManifest();
         hostsByNode.forEach((node, host) -> {
             provisioner.checkNode(node, host, deployment.exchange().registry().host());
-            if (!isRecorded(node) || NodeFiles.isRevoked(deployment, node.getName())) {
+            if (!isRecorded(node) || NodeCertificates.isRevoked(deployment, node.getName())) {
                 provisioner.checkNewKey(deployment, node, hasReplacedKey(node));
             }
             List<Integer> ports = PortAllocator.listPorts(deployment, node);
@@ -57,7 +58,8 @@ record NodeMoves(LocalCluster cluster, Map<Node, String> hostsByNode, Provisione
     private boolean isRecorded(Node node) {
         Deployment deployment = cluster.getDeployment();
         return getHost(node).equals(hostsByNode.get(node))
-                && (hasReplacedKey(node) || (isSuspended(node) && NodeFiles.isRevoked(deployment, node.getName())));
+                && (hasReplacedKey(node)
+                        || (isSuspended(node) && NodeCertificates.isRevoked(deployment, node.getName())));
     }
 
     /** Returns whether the certified key is that of a pending change, which no old host has. It may serve another address too. */
@@ -65,7 +67,8 @@ record NodeMoves(LocalCluster cluster, Map<Node, String> hostsByNode, Provisione
         Deployment deployment = cluster.getDeployment();
         return new PendingChanges(cluster)
                 .findOldSerialNumber(node)
-                .filter(serialNumber -> !serialNumber.equals(NodeFiles.readSerialNumber(deployment, node.getName())))
+                .filter(serialNumber ->
+                        !serialNumber.equals(NodeCertificates.readSerialNumber(deployment, node.getName())))
                 .isPresent();
     }
 
@@ -81,7 +84,7 @@ record NodeMoves(LocalCluster cluster, Map<Node, String> hostsByNode, Provisione
         Deployment deployment = cluster.getDeployment();
         String host = Objects.requireNonNull(hostsByNode.get(node));
         draft.suspendedNodes.add(node.getName());
-        draft.revokedCertificates.add(NodeFiles.readSerialNumber(deployment, node.getName()));
+        draft.revokedCertificates.add(NodeCertificates.readSerialNumber(deployment, node.getName()));
         if (!host.equals(getHost(node))) {
             draft.moves.add(new DeploymentManifest.Move(
                     node.getName(), getHost(node), host, PortAllocator.listPorts(deployment, node)));

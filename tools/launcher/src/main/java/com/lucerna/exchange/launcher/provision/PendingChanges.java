@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.launcher.StatusClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,8 +101,8 @@ public record PendingChanges(LocalCluster cluster) {
                 action != Action.MOVE_NODE
                         ? ""
                         : findOldSerialNumber(node)
-                                .orElseGet(
-                                        () -> NodeFiles.readSerialNumber(cluster.getDeployment(), node.getName())))));
+                                .orElseGet(() ->
+                                        NodeCertificates.readSerialNumber(cluster.getDeployment(), node.getName())))));
         writeEntries(entries);
     }
 
@@ -172,11 +173,11 @@ public record PendingChanges(LocalCluster cluster) {
         Deployment deployment = cluster.getDeployment();
         String name = node.getName();
         String host = node.getStatusAddress(deployment).getHostString();
-        boolean isRevoked = NodeFiles.isRevoked(deployment, name);
+        boolean isRevoked = NodeCertificates.isRevoked(deployment, name);
         if (node.kind() != Node.Kind.GATEWAY
                 || (!isRevoked && deployment.loadManifest().findMovedHost(name).isPresent())) {
             return new Entry(
-                    name, Action.MOVE_NODE, host, isRevoked ? NodeFiles.readSerialNumber(deployment, name) : "");
+                    name, Action.MOVE_NODE, host, isRevoked ? NodeCertificates.readSerialNumber(deployment, name) : "");
         }
         return isRevoked
                 ? new Entry(name, Action.REMOVE_GATEWAY, "", "")

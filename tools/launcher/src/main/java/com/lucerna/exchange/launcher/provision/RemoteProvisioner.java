@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.transport.PemCertificate;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +62,7 @@ record RemoteProvisioner(Path publicKeyDirectory) implements Provisioner {
     public void replaceKey(Deployment deployment, Node node, String host) {
         provisionNode(deployment, node, host);
         // The correction of a pending move's address keeps the key.
-        if (NodeFiles.isRevoked(deployment, node.getName())) {
+        if (NodeCertificates.isRevoked(deployment, node.getName())) {
             NodeFiles.revokeCertificate(deployment, node.getName());
             NodeFiles.writeCertificate(deployment, node, host, readKeys(node).tlsKey());
         }
