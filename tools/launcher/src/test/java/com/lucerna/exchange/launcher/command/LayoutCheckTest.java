@@ -194,6 +194,9 @@ class LayoutCheckTest {
     void archiveRemovalNeedsAnAuthenticatedReport() throws IOException {
         createDeployment(" --archives 127.0.0.1,127.0.0.2");
         assertRefused(new RemoveArchiveCommand(), "archive-0", "no other running archive");
+        extraFieldsByName.put("operator-1-0", ", \"isActiveCluster\": true, \"verifiedPosition\": 90");
+        extraFieldsByName.put("archive-1", ", \"archivedPosition\": 90");
+        startServers(List.of(Node.ofOperator(1, 0)));
         startServer(Node.ofArchive(1), null);
 
         var _ = catchThrowable(() -> runCommand(new RemoveArchiveCommand(), "archive-0"));
