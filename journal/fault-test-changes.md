@@ -452,3 +452,5 @@ The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster 
 | `TestCluster` can roll back its witness alone; `RandomizedDeclarationTest` | Additive |
 
 `PipelinedTargetTest.refusesNoCallAfterPipelinedAmendsUnderRulesVersion3` is no longer an expected failure. `ScriptedOrders` keeps the last order id with each call id, as the engine does. No assertion changed.
+
+`LayoutCheckTest.archiveRemovalNeedsAnAuthenticatedReport` now has an operator and a current archive, so that only the missing certificate causes the refusal. `LocalClusterTest.laterCommandStartsAnOperatorFromTheReleaseThatItWentBackTo` has a further assertion, about a restore.
