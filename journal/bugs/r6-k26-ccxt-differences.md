@@ -13,8 +13,8 @@ The cost is that such a list can be short although older rows exist.
 
 That cannot be done for every list. CCXT cuts a page that exceeds its `limit`, so the page must be shorter. But a client that pages from `startTime` stops at a short page, and one that asks for the latest 10 rows expects 10. A millisecond with over `limit` rows fits no page at all.
 
-So no server can fix the rest. CCXT's next request has only a time, one millisecond past its last row, and it keeps at most `limit` rows of each reply. A millisecond with more rows than that therefore loses some whatever the replies are.
-For smaller ones the page must be short, but its request equals that of a client that takes a short page for the end. Only false times would avoid both.
+So no server whose replies obey `startTime` and `endTime` can fix the rest, as another model has checked. CCXT's next request has only a time, one millisecond past its last row, and it keeps at most `limit` rows of each reply. A millisecond with more rows than that therefore loses some.
+For smaller ones the page must be short, but its request equals that of a client that takes a short page for the end. Sparing that client is a choice, not a proof.
 
 **The margin cannot be fixed here.** `parsePositionRisk` of CCXT 4.5.92 multiplies the notional by its bracket's `maintMarginRatio`. It ignores the bracket's `cum`, as it does at Binance, and reads our `maintMargin` only if the market has no brackets.
 The product is right only if the brackets are false or missing, and freqtrade needs them. `info.maintMargin` is right.

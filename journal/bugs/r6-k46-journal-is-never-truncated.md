@@ -1,6 +1,6 @@
 # The registry's journal was never truncated
 
-State: fixed.
+State: open. The reported case is fixed.
 
 **Found by** an earlier model review.
 
@@ -26,3 +26,5 @@ On real processes with three replicas and 3 million deposits, the operators' cop
 - Checkpoints and fundings are kept for good, because saved proofs need the first, and anyone could spoil ranges of the second.
 
 **Tests.** `JournalGrowthTest`, `ReplicatedRegistryTest.replicasBehindASnapshotCatchUpAndTakeItBackFromAnOperator` and `DepositRecoveryTest.copyStaysBoundedAndReturnsACompactedJournal`.
+
+`JournalGrowthTest.acceptsAnUnusedIdBetweenTwoPrunedOnes` is an expected failure: a pruned range also refuses the unused ids in it.

@@ -20,7 +20,8 @@ A client that resends within the deadline is not protected. Under rules version 
 
 **Rejected.** Sparing the orders that are newer than `timestamp` leaves older orders open if the client's clock is behind.
 
-**Open.** `DELETE v1/listenKey` has no parameter, so behind such a proxy a late attempt and a new call are the same bytes on the same connection. No server can tell them apart.
+**Open.** `DELETE v1/listenKey` has no parameter, so behind such a proxy a late attempt and a new call are the same bytes on the same connection. No server can tell them apart. Another model has checked that.
+It also found that a `listenKey` parameter is accepted and ignored. Comparing it would protect the clients that send it, and is not built.
 
 **Tests.** `CancelAllTest`, `MassCancelOnceTest`, `CallEffectTest.executesBothCancelAllCallsOfOneSecondOnTwoConnections` and `ListenKeyTest.survivesADeletionWhoseClientHasClosedItsConnection`.
 `ListenKeyTest.survivesALateDeletionOnAnOpenConnection` is expected to fail.

@@ -6,12 +6,14 @@ import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
 import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.DatabaseFiles;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.Journal;
@@ -129,6 +131,23 @@ class JournalGrowthTest {
             assertThat(LongStream.of(40, START_MS + 40, 1000 * START_MS + 40)
                             .map(id -> depositFunds(registry, id).number()))
                     .containsExactly(301L, 302L, 303L);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-k46-journal-is-never-truncated", message = "a deposit with an unused id")
+    void acceptsAnUnusedIdBetweenTwoPrunedOnes() {
+        try (SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS)) {
+            fundWallet(registry, 1);
+            LongStream.concat(LongStream.of(START_MS, START_MS + 60_000), LongStream.range(0, 200))
+                    .forEach(id -> depositFunds(registry, id));
+            registerAndClaim(registry, 1);
+            LongStream.range(1_000, 1_100).forEach(id -> depositFunds(registry, id));
+            finishCompaction(registry.createCompaction(THRESHOLDS));
+
+            assertThat(catchThrowable(() -> depositFunds(registry, START_MS + 1_000)))
+                    .as("a deposit with an unused id")
+                    .isNull();
         }
     }
 
