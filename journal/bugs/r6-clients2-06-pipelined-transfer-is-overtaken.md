@@ -12,4 +12,6 @@ State: fixed.
 
 **Failed attempt.** Holding later calls while the gateway knew of those rules left the first 5 s after a return open.
 
+**Cost.** Under rules version 5 such a transfer is refused.
+
 **Test.** `TransferReplayTest.refusesAnOwnersClientIdAndExecutesTheNextCallOfItsConnection`.

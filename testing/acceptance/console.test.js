@@ -361,7 +361,8 @@ describe("the console", () => {
     await waitForText(nextPage, "#market", /BTCUSDT/);
     await servers.killProcesses(...servers.listNames());
     removeDirectory(deployment.directory);
-    await deployment.run("init", "--base-port=0");
+    // A read of the page fails while it reloads.
+    await Promise.all([nextPage.waitForEvent("load"), deployment.run("init", "--base-port=0")]);
     const [, exchangeId] = deployment.readFile("lucerna.toml").match(/exchange_id = ['"](.*)['"]/);
     await waitForText(nextPage, "#exchange", new RegExp(exchangeId));
     await waitForText(nextPage, "#market, #mark, #book, #trades, #checkpoints", /^$/);
