@@ -410,17 +410,18 @@ Nobody else has read the changes of `JournalGrowthTest` and `MarginWaiverSearchT
 
 ## The web API's cancel-all
 
-Nobody else has read these changes. `CancelAllTest` replaces `CallEffectTest.cancelsNothingForALateAttemptOfACancelAll`, its expected failure for another gateway, and the `allOpenOrders` case of `answersALateCancelOnlyFromItsEarlierAttempt`.
+A second model read these changes, and found `CallEffectTest` weaker under rules version 5 and the others as strict. `CancelAllTest` replaces `CallEffectTest.cancelsNothingForALateAttemptOfACancelAll`, its expected failure for another gateway, and the `allOpenOrders` case of `answersALateCancelOnlyFromItsEarlierAttempt`.
 The first two required a success while an order stayed open, which [was a bug](bugs/r6-web2-01-resent-cancel-all-executes-twice.md); the new cases require -1021. They run under rules version 6, because earlier rules keep no call id and no longer have the gateway's partial protection.
 `StatementSecretBackupTest` gets its gap by backdating the index's first time instead of removing it, because the archive [now restores it](bugs/r6-ledger-08-retention-makes-empty-lists-errors.md). Its assertions are the same.
 `CallerTest.allKeysOfAnOwnerTakeAtMostHalfOfTheSignatureChecks` gives each key a session, because [the key's owner](bugs/r6-clients3-01-proxy-shares-signature-budget.md) now pays for a check.
 
 ## Fences, leases and leadership
 
-Nobody else has read these changes yet.
+A second model read these changes, and found them as strict, except for the input of `SteadyTimeTest`.
 
 - `LeaderPlacementTest.handsOverAfterExpectedTime` expects shorter waits after missed gateways: 300, 100 and 900 ms instead of 350, 150 and 1,750 ms.
-- `SteadyTimeTest`: two tests of the wait for a third clock give one gateway the wrong clock too, because two right gateways now end that wait. Their assertions are unchanged.
+- `SteadyTimeTest`: two tests of the wait for a third clock give one gateway the wrong clock too, because two right gateways now end that wait. Their assertions are unchanged, and the first also runs its original input.
+- `OpenClusterBugTest`'s test of the alarm about epoch 0 also requires the new text, and is renamed, because the epoch is still not kept.
 - `AbandonedHistoryTest` replaces two tests of `RecoveryTest` that compared the terms of two histories. It checks the released entries after the return. `TestCluster` lets the leader of an abandoned term release nothing.
 
 `ManifestTest.runningServerIgnoresAnEditedOlderForkedOrMissingFile` now also puts back the administrator's copy of the manifest, as a restored backup does. Without that, the next change no longer forks. Its assertions are the same.

@@ -1,6 +1,6 @@
 # With a stale index, an isolated order is rejected whatever the cash
 
-State: fixed.
+State: open. The reported case is fixed.
 
 A model tester showed it on real processes. An account with 1,000,000 sent an isolated buy worth 100, and got `INSUFFICIENT_MARGIN`. The same cross order rested.
 
@@ -18,3 +18,6 @@ One person with that many funded accounts can cause this until the next price. C
 
 **Tests.** `IsolatedCashTest`: `isolatedOrderRestsAtAStaleIndex`, `isolatedOrdersTradeAtAStaleIndexAndReturnTheirCollateralAtTheNextPrice` and `gapTakesNoCollateralOfAnOrderThatHasNotFilled`.
 `CollateralReleaseBudgetTest.gapTakesNoUnusedCollateralOfAnyNumberOfAccounts` covers the limit, in the engine alone. The reference model has the same rule, but no test reaches its limit.
+
+**Open.** A model tester filled the limit as one owner, with 64 sub-accounts in 64 stale markets and 6,400 USDT of bids. Another trader's isolated bid was then refused. A quota for each owner would raise that cost, and is not built.
+`CollateralReleaseBudgetTest.otherAccountsRefuseNoIsolatedOrder` is an expected failure.

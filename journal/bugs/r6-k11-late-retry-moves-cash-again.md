@@ -22,3 +22,5 @@ A fix needs the entries on disk, outside the engine's state, or ids that carry a
 
 **Tests.** `TransferOutcomeTest.onlyATemporaryIdExpires`, `nothingExecutesAgainAcrossHandoffsWithRulesVersion5` and `randomRetriesExpiriesAndHandoffsAgreeWithTheReference`.
 `IdempotencyTableTest.transferIdsOfOtherAccountsLowerNoAccountsLimit` is an expected failure for the lowered limit. It sets the table's total count, since the entries would take 2 GiB.
+
+**Review.** A model that checked this found that it holds for ten million accounts, but not for 40,300, to each of which the table could guarantee 832 ids. A full table also refuses every permanent id, so the limit can fall to 0.

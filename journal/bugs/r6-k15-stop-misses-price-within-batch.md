@@ -33,3 +33,5 @@ So each fall decides one stop's outcome. A batch can have more falls than any sm
 
 **Tests.** `ReturningPriceScenarioTest`. Its first test and `stopThatIsPlacedBetweenTwoSpikesSeesTheSecond` failed before their fixes. Its seeded tests compute each stop's outcome from the prices alone.
 `withheldStopSeesAPriceThatHasReturned` and `trailingStopSeesTheSmallestOfManySwings` are expected failures.
+
+**Review.** A model that checked this argument agreed that no small queue is exact for trailing stops. It found no proof that an exact rule must refuse input, and none for plain, withheld or deferred stops.

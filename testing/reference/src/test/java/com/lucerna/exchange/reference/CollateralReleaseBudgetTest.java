@@ -4,6 +4,7 @@ import static com.lucerna.exchange.reference.ScenarioSupport.AMPLE_CASH;
 import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -33,15 +34,13 @@ final class CollateralReleaseBudgetTest {
     private final ExchangeDriver driver =
             new ExchangeDriver(new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER));
 
-    @Test
-    void gapTakesNoUnusedCollateralOfAnyNumberOfAccounts() {
-        var parameters = new MarketParameters(1);
+    /** Returns the accounts, of which the first {@link #MAX_ACCOUNT_COUNT} have placed {@code bid} at a stale index. */
+    private List<Integer> reachLimit(MarketParameters parameters, long cash, OrderRequest bid) {
         driver.createTrader(SELLER_ID, convertToCash(AMPLE_CASH));
         driver.administerExchange(parameters.encodeCommand());
         driver.sendCommand(SELLER_ID, Commands.encodePriceReport(Map.of(1, 10_000L)));
         List<Integer> accountIds =
                 IntStream.rangeClosed(3, MAX_ACCOUNT_COUNT + 4).boxed().toList();
-        long cash = convertToCash(20_000);
         for (int accountId : accountIds) {
             driver.createTrader(accountId, cash);
             driver.sendCommand(accountId, Commands.encodeMarginMode(1, MarginMode.ISOLATED));
@@ -51,8 +50,30 @@ final class CollateralReleaseBudgetTest {
         parameters.indexTimeoutMs = 1_000;
         driver.administerExchange(parameters.encodeCommand());
         driver.advanceTimeWithoutOutage(2_000);
-        var bid = new OrderRequest(1, Side.BUY, 1, 6_000);
         accountIds.subList(0, MAX_ACCOUNT_COUNT).forEach(accountId -> placeOrder(accountId, bid, OrderStatus.OPEN));
+        return accountIds;
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-clients-lead-20-stale-index-rejects-isolated-order",
+            message = "the next account's order")
+    void otherAccountsRefuseNoIsolatedOrder() {
+        var bid = new OrderRequest(1, Side.BUY, 1, 6_000);
+        int accountId =
+                reachLimit(new MarketParameters(1), convertToCash(20_000), bid).get(MAX_ACCOUNT_COUNT);
+
+        assertThat(driver.sendCommand(accountId, bid.encodeCommand()).code())
+                .as("the next account's order")
+                .isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void gapTakesNoUnusedCollateralOfAnyNumberOfAccounts() {
+        var parameters = new MarketParameters(1);
+        long cash = convertToCash(20_000);
+        var bid = new OrderRequest(1, Side.BUY, 1, 6_000);
+        List<Integer> accountIds = reachLimit(parameters, cash, bid);
         int refusedId = accountIds.get(MAX_ACCOUNT_COUNT);
         ResultCode codeAtLimit =
                 driver.sendCommand(refusedId, bid.encodeCommand()).code();
