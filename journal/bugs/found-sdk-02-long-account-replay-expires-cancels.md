@@ -10,6 +10,6 @@ Found by an independent model tester. A regression of the first fix of [kb23](kb
 
 **Fix.** Such a replay gets a `GAP` again, after which `watchAccount` reads the archive in pages. [found-final-02](found-final-02-account-replay-drops-gateway.md) fixed the shorter replays.
 
-**Cost.** kb23 stayed open for `ACCOUNT`, until the SDK paused that feed in place of the `GAP`.
+**Cost.** kb23 stays open for `ACCOUNT`.
 
-**Tests.** `SlowListenerTest.pausesTheFeedBeforeTheBacklogIsFullAndResumesAfterItsLastEvent` and `SlowListenerTest.heartbeatBehindTheReplayDoesNotLowerTheLogTime`.
+**Tests.** `FeedAgentTest.answersALongReplayOfAnAccountWithAGap` and `SlowListenerTest.heartbeatBehindTheReplayDoesNotLowerTheLogTime`.

@@ -1,8 +1,8 @@
 # kb23-long-replay: a resume of over 131,072 events gets a gap although the operator holds them
 
-State: fixed.
+State: open.
 
-[Pages](../feed-cursors.md) have since replaced the first fix below, and cover `MARKET`, `ACCOUNT` and `FILLS`.
+It is fixed for `MARKET` and `FILLS`, and remains for `ACCOUNT`. [Pages](../feed-cursors.md) have since replaced the fix below, and cover `FILLS`.
 
 Known from the load tests, which had marked gaps at 600,000 requests a second.
 
@@ -18,16 +18,12 @@ A gateway or relay pauses a replay whose reader has 8 MiB unread, and requests t
 
 On real processes, eight fast and slow readers at the first and the last of four gateways each replayed all 716,802 events of a market or an account, with no gap and no reconnect.
 
-**Why `ACCOUNT` stayed open.** The fix covered it at first, and was undone for it. That feed shares the trading connection. An independent model tester replayed 400,000 events to a slow listener:
+**Why `ACCOUNT` stays open.** The fix covered it at first, and was undone for it. That feed shares the trading connection. An independent model tester replayed 400,000 events to a slow listener:
 results and heartbeats waited behind them, a cancel expired, and the session dropped its gateway. After a gap, `watchAccount` reads the archive in pages, which delays nothing.
-The SDK then [read ahead of a slow listener](found-final-02-account-replay-drops-gateway.md), but only by 64 MiB of the
-256 MiB that an operator holds.
+`FeedAgentTest.answersALongReplayOfAnAccountWithAGap` holds that. The SDK now [reads ahead of a slow listener](found-final-02-account-replay-drops-gateway.md), but only by 64 MiB of the
+256 MiB that an operator holds. Released SDKs do not, and a gateway cannot tell them apart, so a longer replay needs a request of its own in the protocol.
 
-**Fix for `ACCOUNT`.** Operators serve its pages at any distance. A request of its own in the protocol was thought necessary, and is not: once a thread has 32 MiB queued, the SDK unsubscribes,
-delivers its queue, and subscribes from the next sequence number. So the socket stays read, and results pass.
-
-**Its cost.** A slow listener waits one round trip for each 32 MiB, and gets `onSubscription` again. Released SDKs do not pause: with a slow listener and a replay of over 64 MiB, their results wait behind it,
-as do those of any client that does not read ahead. On a slow network, results wait behind the gateway's queue for as long as the replay lasts. An operator of an earlier release still answers with a gap.
+A second attempt removed the limit once the SDK paused the feed at 32 MiB. It was [undone too](r6-cluster4-01-account-replay-drops-gateway.md).
 
 **Why `FILLS` stayed open.** A shard resumes the fills by input position, which only the claim of a whole link advances, and it moves a subscriber to the live link at the first claim. A paused
 replay of fills would restart from its beginning each time. That needs a position for each stream in the link's protocol. The archive has all fills.
@@ -40,4 +36,4 @@ ahead. With either, a slow reader loses its connection and resumes from the same
 **Cost.** 8 bytes for each stream, and a counter for each record. A live subscriber is not paused: if a change of source replays more than 16 MiB faster than it reads, it is closed as a slow reader, and resumes
 without a gap. A gateway of an earlier release does the same to any long replay.
 
-**Tests.** `StreamHistoryTest`, `FeedAgentTest.replaysEveryHeldEventOfAnAccount`, `SlowListenerTest.pausesTheFeedBeforeTheBacklogIsFullAndResumesAfterItsLastEvent`, `FeedAgentTest.replaysEveryRecordThatItHoldsInPages` and `FeedTest.pausesTheReplayOfASlowReaderWithoutDelayingAnother`.
+**Tests.** `StreamHistoryTest`, `FeedAgentTest.replaysEveryRecordThatItHoldsInPages` and `FeedTest.pausesTheReplayOfASlowReaderWithoutDelayingAnother`.

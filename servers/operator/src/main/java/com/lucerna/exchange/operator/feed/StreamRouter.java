@@ -116,8 +116,10 @@ final class StreamRouter {
         replayAddresses.clear();
         long firstSequence = isFills ? 0 : fromSequence;
         long heldPosition = isFills && fromSequence > 0 ? fromSequence - 1 : afterPosition;
+        // An account's long replay would delay the results on its trading connection, and the archive serves it.
+        boolean isLengthLimited = !isPage || kind == StreamKind.ACCOUNT;
         boolean isComplete = (fromSequence <= 0 && afterPosition <= 0)
-                || ((isPage || !history.isReplayLong(stream, firstSequence, heldPosition))
+                || (!(isLengthLimited && history.isReplayLong(stream, firstSequence, heldPosition))
                         && history.collectReplay(stream, firstSequence, heldPosition, isPage, replayAddresses));
         int replayCount = isComplete ? replayAddresses.size() : 0;
         long nextSequence = stream.lastAddress == Stream.NO_RECORD ? 0 : stream.lastSequence + 1;

@@ -10,7 +10,7 @@ import com.lucerna.exchange.engine.Engine;
  * @param pipelineSlotCount a power of two: the entries and reads between commit and publication
  * @param hashHistoryCount a power of two: the recent output hashes kept for verification and export
  * @param feedHistoryBytes the market events kept for resuming subscribers; account events get as much again, and fills half
- * @param maxReplayRecordCount about the longest replay that is sent at once; a gateway reads a longer one in pages
+ * @param maxReplayRecordCount about the longest replay that is sent at once; a longer one is paced, or for an account or the fills answered with a gap
  * @param maxBatchBytes the input bytes after which a log entry is closed
  * @param maxUnverifiedBytes the limit on unverified entries, and on the inputs that await an entry; beyond both, all requests are refused
  * @param maxLinkQueueBytes the unsent bytes at which a link is closed

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.execution.FeedQueries;
@@ -141,9 +142,8 @@ class FeedAgentTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"MARKET", "ACCOUNT", "FILLS"})
+    @EnumSource(names = {"MARKET", "FILLS"})
     void replaysEveryRecordThatItHoldsInPages(StreamKind kind) {
-        route = kind == StreamKind.ACCOUNT ? OutputRecord.ROUTE_ACCOUNT : OutputRecord.ROUTE_MARKET;
         templateId = FillEventDecoder.TEMPLATE_ID;
         int recordsPerSlot = 1_000;
         releaseSlots(200, recordsPerSlot);
@@ -175,20 +175,21 @@ class FeedAgentTest {
         assertThat(subscriber.lastSequence).as("a page starts no subscription").isEqualTo(sequence - 1);
     }
 
-    /** It would be copied in one duty cycle, which could stop the engine. */
+    /** It shares the trading connection, where a long replay would delay every result and heartbeat. */
     @Test
-    void answersALongUnpagedReplayOfAnAccountWithAGap() {
-        assertThat(requestAccountReplay(Flag.NO).hasGap).isTrue();
+    void answersALongReplayOfAnAccountWithAGap() {
+        assertThat(requestFirstAccountPage().hasGap).isTrue();
     }
 
     @Test
+    @ExpectedFailure(bug = "kb23-long-replay", message = "the gap in a held account stream")
     void replaysEveryHeldEventOfAnAccount() {
-        assertThat(requestAccountReplay(Flag.YES).hasGap)
+        assertThat(requestFirstAccountPage().hasGap)
                 .as("the gap in a held account stream")
                 .isFalse();
     }
 
-    private Subscriber requestAccountReplay(Flag isPage) {
+    private Subscriber requestFirstAccountPage() {
         route = OutputRecord.ROUTE_ACCOUNT;
         releaseSlots(10, RECORD_COUNT);
         publishAllSlots();
@@ -198,7 +199,7 @@ class FeedAgentTest {
                 copyMessage(writer.begin(new StreamSubscribeEncoder()).stream(StreamKind.ACCOUNT)
                         .key(MARKET_ID)
                         .fromSequence(1)
-                        .isPage(isPage)));
+                        .isPage(Flag.YES)));
         agent.doWork();
         gateway.poll();
 
