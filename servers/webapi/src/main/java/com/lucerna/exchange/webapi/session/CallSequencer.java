@@ -53,7 +53,12 @@ public final class CallSequencer {
             CallTimeouts timeouts, Executor sessionThread, Function<Ticket, CompletableFuture<T>> reader) {
         Ticket ticket = addCall(timeouts);
         ticket.result.markDone();
-        ticket.scheduleTimeout(MAX_READ_HOLD_MS, ticket::release);
+        ticket.scheduleTimeout(MAX_READ_HOLD_MS, () -> {
+            // The submissions that this timeout releases must not restart the timeout of the next stalled read.
+            long progressNs = lastProgressNs.get();
+            ticket.release();
+            lastProgressNs.set(progressNs);
+        });
         long earlierCommandCount = commandCount;
         CompletableFuture<T> read = reader.apply(ticket);
         return read.handleAsync(
