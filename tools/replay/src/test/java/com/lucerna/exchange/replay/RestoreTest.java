@@ -15,6 +15,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.handoff.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.protocol.Limits;
@@ -34,8 +35,10 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.storage.LogSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -121,6 +124,26 @@ class RestoreTest {
         assertThat(deployment.listGenerations())
                 .filteredOn(generation -> Files.exists(deployment.getRetiredMarker(generation)))
                 .containsExactly(1);
+    }
+
+    /** The command's earlier steps need a registry, so the test calls its last step. */
+    @Test
+    @ExpectedFailure(bug = "r6-tools3-02-no-warning-on-separate-hosts", message = "the output of the restore")
+    void warnsThatAnEarlierReleaseCannotReadAnEngineAccountId() throws ReflectiveOperationException {
+        var history = new ExchangeHistory(1, 7, 1000, 10, 10, "", Limits.FIRST_ENGINE_ID + 10_000, 0, List.of());
+        Method lastStep = RestoreCommand.class.getDeclaredMethod(
+                "finishRestore", RestoreTransaction.class, PendingRestore.class, PrintWriter.class);
+        lastStep.setAccessible(true);
+        var output = new StringWriter();
+
+        try (var transaction = new RestoreTransaction(exchange.deployment)) {
+            transaction.stageDirectory(exchange.deployment.getDataDirectory("operator-1-1"));
+            lastStep.invoke(
+                    null, transaction, transaction.commitRestore("operator-1-0", "", history), new PrintWriter(output));
+        }
+
+        assertThat(output.toString()).contains("history_id=7");
+        assertThat(output.toString()).as("the output of the restore").contains("Start every server with this release");
     }
 
     @Test

@@ -193,6 +193,36 @@ class ArchiveOutageTest {
     }
 
     @Test
+    @ExpectedFailure(
+            bug = "r6-ops3-lead-exhausted-operator-blames-archives",
+            message = "the alarms of the partitioned operator")
+    void partitionedOperatorWithAnExhaustedLogAdvisesNoDeclaration() {
+        Scripts.assertPassesUntraced(Scripts.createShape(500, 1 << 20), simulation -> {
+            simulation.waitUntilHealthy();
+            simulation.getActiveCluster().getOperators().forEach(OperatorServer::expectArchive);
+            simulation.runForMs(1_500);
+            OperatorServer follower = Scripts.listFollowers(simulation).getFirst();
+            Runnable repair = follower.limitLogSpace(0);
+            Runnable heal = simulation.injector.partitionHosts(
+                    List.of(follower.getHost()),
+                    simulation.listServerHosts().stream()
+                            .filter(host -> !host.equals(follower.getHost()))
+                            .toList());
+
+            for (int count = 0; count < 17; count++) {
+                Scripts.getLeader(simulation).reportArchivedLog();
+                simulation.runForMs(1_000);
+            }
+
+            assertThat(follower.createReport().alarms())
+                    .as("the alarms of the partitioned operator")
+                    .noneMatch(alarm -> alarm.contains(ArchivePin.DECLARATION_COMMAND));
+            heal.run();
+            repair.run();
+        });
+    }
+
+    @Test
     void partitionedOperatorAdvisesNoDeclarationWhileAnArchiveIsCurrent() {
         assertPasses(3, 500, simulation -> {
             simulation.waitUntilHealthy();

@@ -195,13 +195,13 @@ public final class BundleInstaller {
         Path originMarker = HostKeys.getOriginMarker(directory, node);
         String[] dataFiles =
                 deployment.getDataDirectory(node.getName()).toFile().list();
-        if (Files.exists(keys.getNewOperatorMarker())
-                && (dataFiles == null || dataFiles.length == 0)
-                && !hasClusterStarted(deployment)) {
+        if (Files.exists(keys.getNewOperatorMarker()) && !hasClusterStarted(deployment)) {
             if (!Files.exists(originMarker)) {
                 return;
             }
-            NodeFiles.createFirstLog(deployment, node, /* isPreallocated= */ false);
+            if (dataFiles == null || dataFiles.length == 0) {
+                NodeFiles.createFirstLog(deployment, node, /* isPreallocated= */ false);
+            }
         }
         DurableFiles.deleteFile(originMarker);
         DurableFiles.deleteFile(keys.getNewOperatorMarker());

@@ -2,11 +2,15 @@ package com.lucerna.exchange.launcher.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -111,6 +115,51 @@ class InterruptedChangeTest {
 
         assertRepetitionEqualsOneRun(
                 copy -> runCommand("init --site a=127.0.0.1 --gateways 127.0.0.1 --archives --base-port 7400", copy));
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-tools3-lead-repeated-init-deletes-later-keys",
+            message = "the key from after the interruption")
+    void repetitionOfInitKeepsKeysThatItDidNotGenerate() throws IOException {
+        writeSettings();
+        Path template = getTemplate();
+        Runnable init = () -> runCommand("init --base-port 0", template);
+        for (int changeCount = 0; !Files.exists(template.resolve("lucerna.toml.staged")); changeCount++) {
+            assertThat(WriteInterruption.runUntilInterrupted(changeCount, init)).isTrue();
+        }
+        HostKeys.generateKeys(template, Node.ofGateway(7));
+        Path keyFile = KeyDirectory.resolveDirectory(template, "gateway-7").getPendingTlsKeyFile();
+        assertThat(keyFile).exists();
+
+        var _ = catchThrowable(init::run);
+
+        assertThat(keyFile).as("the key from after the interruption").exists();
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-tools3-lead-continued-addition-ignores-options",
+            message = "the shard count of the added gateway")
+    void continuedAdditionAppliesOrRefusesAnotherShardCount() throws IOException {
+        createSeparateHosts();
+        Path template = getTemplate();
+        String addition = "add-gateway --host 127.0.0.4 --public-keys KEYS --shards ";
+        for (int changeCount = 0; Node.listGateways(Deployment.load(template)).size() == 3; changeCount++) {
+            assertThat(WriteInterruption.runUntilInterrupted(changeCount, () -> runCommand(addition + 1, template)))
+                    .isTrue();
+        }
+
+        try {
+            runCommand(addition + 2, template);
+        } catch (UserInputException refusal) {
+            assertThat(refusal).hasMessageContaining("shard");
+            return;
+        }
+
+        assertThat(Deployment.load(template).exchange().getGateway(3).shardCount())
+                .as("the shard count of the added gateway")
+                .isEqualTo(2);
     }
 
     @Test

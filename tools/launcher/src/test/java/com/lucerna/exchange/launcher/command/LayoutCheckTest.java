@@ -9,6 +9,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.doctor.DoctorCommand;
@@ -112,6 +113,41 @@ class LayoutCheckTest {
         runCommand(new RemoveArchiveCommand(), "archive-0");
 
         assertThat(Deployment.load(directory).listArchiveIds()).containsExactly(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-restore-lead-removal-ignores-saved-fills", message = "the archives with saved fills")
+    void archiveRemovalKeepsTheOnlyCopyOfSavedFills() throws IOException {
+        Deployment deployment = createDeployment(" --archives 127.0.0.1,127.0.0.2");
+        Path fillDirectory = deployment.getDataDirectory("archive-0").resolve("fill-history");
+        Files.writeString(Files.createDirectories(fillDirectory).resolve("fills"), "fills of a gateway of 0.1.0");
+        List<Node> archives = Node.listArchives(deployment);
+        archives.forEach(archive -> extraFieldsByName.put(archive.getName(), ", \"archivedPosition\": 90"));
+        startServers(archives);
+
+        try {
+            runCommand(new RemoveArchiveCommand(), "archive-0");
+        } catch (UserInputException refusal) {
+            assertThat(refusal).hasMessageContaining("--accept-loss");
+        }
+
+        assertThat(Node.listArchives(Deployment.load(directory)))
+                .as("the archives with saved fills")
+                .anyMatch(archive -> Files.exists(
+                        deployment.getDataDirectory(archive.getName()).resolve("fill-history")));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-tools3-lead-removed-archive-stays-suspended", message = "the suspended servers")
+    void archiveRemovalEndsThePendingMoveOfThatArchive() throws IOException {
+        Deployment deployment = createDeployment(" --archives 127.0.0.1,127.0.0.2");
+        deployment.updateManifest(draft -> draft.suspendedNodes.add("archive-1"));
+
+        runCommand(new RemoveArchiveCommand(), "archive-1 --accept-loss");
+
+        assertThat(Deployment.load(directory).loadManifest().suspendedNodes())
+                .as("the suspended servers")
+                .isEmpty();
     }
 
     @Test

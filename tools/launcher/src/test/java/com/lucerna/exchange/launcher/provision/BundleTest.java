@@ -19,6 +19,7 @@ import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -479,6 +480,45 @@ class BundleTest {
         assertThat(dataDirectory).isNotEmptyDirectory();
         assertThat(originMarker).doesNotExist();
         assertThat(installer.findWarning()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ops3-lead-copied-directory-creates-a-voter", message = "the log in the copied directory")
+    void copyOfADirectoryFromBeforeTheFirstInstallationCreatesNoVoter() throws IOException {
+        String name = "operator-1-0";
+        Path host = directory.resolve(name);
+        Path copy = directory.resolve("copy");
+        try (Stream<Path> files = Files.walk(host)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(host.relativize(file)), COPY_ATTRIBUTES);
+            }
+        }
+        installBundle(name);
+        assertThat(loadHost(name).getDataDirectory(name)).isNotEmptyDirectory();
+
+        new BundleInstaller(copy, readBundle(name)).installServer(null);
+
+        assertThat(Deployment.load(copy).getDataDirectory(name))
+                .as("the log in the copied directory")
+                .doesNotExist();
+    }
+
+    @Test
+    void stepsOfTheWarningCreateAFirstLogAfterARepeatedInstallation() throws IOException {
+        String name = "operator-1-0";
+        Path originMarker = HostKeys.getOriginMarker(directory.resolve(name), Node.parseName(name));
+        // The key generation of an earlier release writes no such marker.
+        Files.delete(originMarker);
+        installBundle(name);
+        Path dataDirectory = loadHost(name).getDataDirectory(name);
+        Files.createFile(Files.createDirectories(dataDirectory).resolve("file-of-a-started-operator"));
+        installBundle(name);
+
+        IoUtil.delete(dataDirectory.toFile(), false);
+        Files.createFile(originMarker);
+        installBundle(name);
+
+        assertThat(dataDirectory).isNotEmptyDirectory();
     }
 
     @Test

@@ -8,7 +8,9 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.operator.OperatorReport;
@@ -24,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -56,6 +59,36 @@ class UpgradeChecksTest {
         assertThat(RestoredClusters.isReplaced(deployment, 1, 2))
                 .as("a restore of the old cluster, which also resets its standby")
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-tools3-lead-retirement-forgets-interrupted-upgrade",
+            message = "the generation that a repetition continues")
+    void retirementOfAnUnrelatedClusterKeepsAnInterruptedUpgrade() {
+        var cluster = new LocalCluster(deployment, true);
+        cluster.retireGeneration(2);
+        PendingUpgrade.recordStart(deployment, "request");
+        DeploymentBuilder.addGeneration(
+                deployment,
+                Collections.nCopies(3, DeploymentPlan.LOOPBACK),
+                1,
+                RulesVersion.CURRENT,
+                Provisioner.createProvisioner(null));
+        assertThat(PendingUpgrade.findGeneration(cluster, "request")).hasValue(3);
+
+        int exitCode = new CommandLine(new UpgradeCommand())
+                .execute(
+                        "retire",
+                        "--generation",
+                        "2",
+                        "--dir",
+                        deployment.directory().toString());
+
+        assertThat(exitCode).isZero();
+        assertThat(PendingUpgrade.findGeneration(cluster, "request"))
+                .as("the generation that a repetition continues")
+                .hasValue(3);
     }
 
     @Test
