@@ -258,7 +258,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [kb17](bugs/kb17-refusals-under-capacity.md) | open | Orders under capacity are refused with a majority up |
 | [kb18](bugs/kb18-false-no-majority.md) | open | Slow operators are reported as a lost majority |
 | [kb20](bugs/kb20-engine-exception-stops-all-operators.md) | fixed | An exception in the engine stops every operator at every restart |
-| [kb23-long-replay](bugs/kb23-long-replay.md) | fixed | An account's resume of over 131,072 events gets a gap although the operator holds them |
+| [kb23-long-replay](bugs/kb23-long-replay.md) | open | An account's resume of over 131,072 events gets a gap although the operator holds them |
 | [kb25](bugs/kb25-inputs-without-trader-signature.md) | open | Inputs carry no trader's signature |
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | fixed | A restore makes revoked keys valid again |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | fixed | A stop order is cancelled with `MARGIN` after a gap in the prices |

@@ -441,7 +441,7 @@ The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster 
 
 `WatermarkSyncerTest.syncRevocationWithWriteFailure` first deletes `revoked-keys`, which a start now creates. The assertions are the same.
 
-`FeedAgentTest.answersALongReplayOfAnAccountWithAGap` asserted the gap of [kb23](bugs/kb23-long-replay.md), the opposite of `replaysEveryHeldEventOfAnAccount`. It now asserts it for a request that is not a page. `SlowListenerTest.pausesTheFeedBeforeTheBacklogIsFullAndResumesAfterItsLastEvent` covers the delay that the gap prevented.
+`FeedAgentTest.answersALongReplayOfAnAccountWithAGap` asserted the gap of [kb23](bugs/kb23-long-replay.md), the opposite of `replaysEveryHeldEventOfAnAccount`. It now asserts it for a request that is not a page. `SlowListenerTest.pausesTheFeedBeforeTheBacklogIsFullAndResumesAfterItsLastEvent` was to cover the delay that the gap prevented. That fix was [undone](bugs/r6-cluster4-01-account-replay-drops-gateway.md), and `FeedAgentTest` has its earlier assertions again.
 
 ## Removal of the fence
 
