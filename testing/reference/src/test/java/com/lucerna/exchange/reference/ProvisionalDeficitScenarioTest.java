@@ -75,6 +75,60 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
         assertThat(getCash(loserId)).isZero();
     }
 
+    /** The first debtor lacks 1,000, which is the cap of market 1. The hedger appears to lack 1,000 in markets 1 and 3. */
+    @Test
+    void endedClaimKeepsThePaidDrawOfAnotherClaim() {
+        int debtorId = 6;
+        int hedgerId = 7;
+        createTrader(debtorId, 2_000);
+        createTrader(hedgerId, 2_000);
+        executeTrade(1, debtorId, D, 100, 100);
+        executeTrade(1, hedgerId, B, 60, 100);
+        executeTrade(3, hedgerId, B, 40, 100);
+        executeTrade(2, B, hedgerId, 100, 100);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, 7_000L, 2, 7_000L, 3, 7_000L)));
+        driver.drainPendingWork();
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        driver.drainPendingWork();
+
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isEqualTo(convertToCash(1_000));
+
+        executeTrade(1, A, D, 100, 70);
+        reportPrice(1, 49);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryAccount(A).equity()).isZero();
+        assertThat(getCash(FUND)).as("fund after two gaps in market 1").isGreaterThanOrEqualTo(convertToCash(1_000));
+    }
+
+    /** The hedger's draw of 1,000 from market 1 has left the window when a gap leaves A with a deficit of 400. */
+    @Test
+    void endedClaimWhoseDrawHasExpiredKeepsALaterDraw() {
+        createTrader(HEDGER, 2_000);
+        executeTrade(1, HEDGER, B, 100, 100);
+        executeTrade(2, B, HEDGER, 100, 100);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        var report = Commands.encodePriceReport(Map.of(1, 7_000L, 2, 7_000L, 3, 7_000L));
+        driver.sendCommand(ORACLE, report);
+        driver.drainPendingWork();
+        driver.advanceTime(90_000_000);
+        driver.advanceTimeWithoutOutage(31_000);
+        driver.sendCommand(ORACLE, report);
+        executeTrade(1, A, D, 100, 70);
+        reportPrice(1, 56);
+        driver.drainPendingWork();
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isEqualTo(convertToCash(400));
+
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
+        driver.drainPendingWork();
+
+        assertThat(driver.queryAccount(HEDGER).equity()).isEqualTo(convertToCash(2_000));
+        assertThat(driver.queryMarket(1).insuranceDrawn())
+                .as("draw after the halt")
+                .isEqualTo(convertToCash(400));
+    }
+
     /** All indexes fall by 30% while market 2 is halted. The hedger appears to lack 1,000, and the loser really lacks 4,000. */
     private void gapInHaltedMarket(int hedgerId, int loserId, int thirdMarketLots, long haltDurationMs) {
         createTrader(hedgerId, 2_000);

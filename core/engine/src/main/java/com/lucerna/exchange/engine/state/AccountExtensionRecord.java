@@ -26,14 +26,28 @@ public final class AccountExtensionRecord {
     /** Derived: the index of a {@link MarginSettingRecord}, if there is one. */
     static final Field.Int32 FIRST_MARGIN_SETTING = LAYOUT.addInt32("firstMarginSetting");
 
+    /** What the claim has drawn from {@link #CLAIM_MARKET_ID}, less its refunds and payments. It saturates. */
+    public static final Field.Uint48 CLAIM_DRAW = LAYOUT.addUint48("claimDraw");
+
     /** The market that was charged most for a claim that rose beside a stale position, or 0. It is 0 without a claim. */
-    public static final Field.Int32 CLAIM_MARKET_ID = LAYOUT.addInt32("claimMarketId");
+    public static final Field.Uint16 CLAIM_MARKET_ID = LAYOUT.addUint16("claimMarketId");
+
+    /** The steady time of the first draw in {@link #CLAIM_DRAW}. It saturates. */
+    public static final Field.Int32 CLAIM_DRAW_TIME_MINUTES = LAYOUT.addInt32("claimDrawTimeMinutes");
 
     /** The state format has the gain offset among the positions. */
-    public static final RecordCodec CODEC = new RecordCodec(List.of(ACCOUNT_ID, INSURANCE_CLAIM, CLAIM_MARKET_ID))
-            .introduceFields(RulesVersion.V6, CLAIM_MARKET_ID);
+    public static final RecordCodec CODEC = new RecordCodec(
+                    List.of(ACCOUNT_ID, INSURANCE_CLAIM, CLAIM_MARKET_ID, CLAIM_DRAW, CLAIM_DRAW_TIME_MINUTES))
+            .introduceFields(RulesVersion.V6, CLAIM_MARKET_ID, CLAIM_DRAW, CLAIM_DRAW_TIME_MINUTES);
 
     private AccountExtensionRecord() {}
+
+    /** Sets the claim market, which has no draw of the claim yet. */
+    public static void resetClaimMarket(long extension, int marketId) {
+        CLAIM_MARKET_ID.set(extension, marketId);
+        CLAIM_DRAW.set(extension, 0);
+        CLAIM_DRAW_TIME_MINUTES.set(extension, 0);
+    }
 
     /** It is false before rules version 5. */
     public static boolean hasEncodedState(long extension) {

@@ -347,7 +347,7 @@ public final class AccountState {
         for (int index = 1; index < extensions.getIndexLimit(); index++) {
             long extension = extensions.getRecord(index);
             extensions.prepareWrite(extension);
-            AccountExtensionRecord.CLAIM_MARKET_ID.set(extension, 0);
+            AccountExtensionRecord.resetClaimMarket(extension, 0);
         }
     }
 

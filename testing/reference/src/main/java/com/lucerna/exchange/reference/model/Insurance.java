@@ -25,9 +25,20 @@ final class Insurance {
         long total;
     }
 
+    /** The market that takes back the fall of a claim, and what the claim has drawn from it. */
+    private static final class ClaimMarket {
+        final int marketId;
+        long draw;
+        long drawTimeMinutes;
+
+        ClaimMarket(int marketId) {
+            this.marketId = marketId;
+        }
+    }
+
     private final ExchangeState state;
     private final Map<Integer, Long> claimsByAccount = new TreeMap<>();
-    private final Map<Integer, Integer> claimMarketsByAccount = new TreeMap<>();
+    private final Map<Integer, ClaimMarket> claimMarketsByAccount = new TreeMap<>();
     private final List<Bucket> buckets =
             Stream.generate(Bucket::new).limit(BUCKET_COUNT).toList();
     private final Map<Integer, Long> excessesByMarket = new TreeMap<>();
@@ -91,10 +102,10 @@ final class Insurance {
             clearCoveredExcess();
         }
         long maxPart = change > 0 && state.staleMarks.hasStalePosition(account) ? getClaim(account) : Long.MAX_VALUE;
-        Integer claimMarketId = claimMarketsByAccount.get(account.id);
+        ClaimMarket claimMarket = claimMarketsByAccount.get(account.id);
         addToClaim(account, change);
-        if (change < 0 && claimMarketId != null) {
-            releaseCover(claimMarketId, -change);
+        if (change < 0 && claimMarket != null) {
+            releaseCover(claimMarket, -change);
             return;
         }
         Map<Integer, Long> weights =
@@ -112,10 +123,17 @@ final class Insurance {
         for (Map.Entry<Integer, Long> weight : weights.entrySet()) {
             long part =
                     divideFloor(multiply(amount, weight.getValue()), weightSum).longValueExact();
-            chargeMarket(weight.getKey(), Long.signum(change) * part);
+            int marketId = weight.getKey();
+            long draw = chargeMarket(marketId, Long.signum(change) * part, part);
             if (part > maxPart) {
                 maxPart = part;
-                claimMarketsByAccount.put(account.id, weight.getKey());
+                if (claimMarket == null || claimMarket.marketId != marketId) {
+                    claimMarket = new ClaimMarket(marketId);
+                    claimMarketsByAccount.put(account.id, claimMarket);
+                }
+            }
+            if (draw > 0 && claimMarket != null && claimMarket.marketId == marketId) {
+                addClaimDraw(claimMarket, draw);
             }
             amount -= part;
             weightSum -= weight.getValue();
@@ -129,9 +147,22 @@ final class Insurance {
         }
     }
 
-    private void releaseCover(int marketId, long amount) {
+    private long getRefundableDraw(ClaimMarket claimMarket) {
+        return state.steadyMs < claimMarket.drawTimeMinutes * 60_000 + windowMs ? claimMarket.draw : 0;
+    }
+
+    private void addClaimDraw(ClaimMarket claimMarket, long amount) {
+        if (getRefundableDraw(claimMarket) == 0) {
+            claimMarket.draw = 0;
+            claimMarket.drawTimeMinutes = Math.min(state.steadyMs / 60_000, Integer.MAX_VALUE);
+        }
+        claimMarket.draw = Math.min(claimMarket.draw + amount, (1L << 48) - 1);
+    }
+
+    private void releaseCover(ClaimMarket claimMarket, long amount) {
+        int marketId = claimMarket.marketId;
         long finalReserve = reserve - Math.max(0, amount - excessesByMarket.getOrDefault(marketId, 0L));
-        chargeMarket(marketId, -amount);
+        claimMarket.draw += chargeMarket(marketId, -amount, getRefundableDraw(claimMarket));
         for (int age = 0; age < BUCKET_COUNT; age++) {
             Bucket bucket = getBucket(age);
             long refund = isOpen(bucket) ? Math.min(bucket.total, reserve - finalReserve) : 0;
@@ -151,6 +182,10 @@ final class Insurance {
                 : Math.min(getClaim(account), reserve);
         long payment = state.staleMarks.hasStalePosition(account) ? 0 : Math.min(amount, available);
         addToClaim(account, -payment);
+        ClaimMarket claimMarket = claimMarketsByAccount.get(account.id);
+        if (claimMarket != null) {
+            claimMarket.draw = Math.max(0, claimMarket.draw - payment);
+        }
         reserve -= payment;
         return payment;
     }
@@ -180,7 +215,8 @@ final class Insurance {
         reserve = 0;
     }
 
-    private void chargeMarket(int marketId, long amount) {
+    /** Returns the change of the market's draws, which is at least {@code -maxRefund}. */
+    private long chargeMarket(int marketId, long amount, long maxRefund) {
         long excess = excessesByMarket.getOrDefault(marketId, 0L);
         long draw = 0;
         if (amount > 0) {
@@ -190,13 +226,17 @@ final class Insurance {
         for (int age = 0; age < BUCKET_COUNT && amount < 0; age++) {
             Bucket bucket = getBucket(age);
             if (isOpen(bucket) || !state.hasRules(RulesVersion.V6)) {
-                long refund = Math.clamp(draw - amount - excess, 0, bucket.drawsByMarket.getOrDefault(marketId, 0L));
+                long refund = Math.clamp(
+                        draw + Math.min(maxRefund, -amount - excess),
+                        0,
+                        bucket.drawsByMarket.getOrDefault(marketId, 0L));
                 addToBucket(bucket, marketId, -refund);
                 draw -= refund;
             }
         }
         excessesByMarket.put(marketId, Math.clamp(excess + amount - draw, 0, MAX_TOTAL));
         reserve += draw;
+        return draw;
     }
 
     private static Map<Integer, Long> collectWeights(Account account, ToLongFunction<Position> computeWeight) {

@@ -27,6 +27,9 @@ public final class InsuranceFund {
     /** Sums saturate here, so that they stay within int64. */
     private static final long MAX_TOTAL = 1L << 60;
 
+    private static final long MAX_CLAIM_DRAW = (1L << 48) - 1;
+    private static final long MINUTE_MS = 60_000;
+
     private final ExchangeState state;
     private final long global;
     private final AccountState accounts;
@@ -86,10 +89,12 @@ public final class InsuranceFund {
             // Rules version 5 leaves the excess of earlier gaps.
             clearCoveredExcess();
         }
-        int claimMarketId = AccountExtensionRecord.CLAIM_MARKET_ID.get(claimExtension(account));
+        long extension = claimExtension(account);
+        int claimMarketId = AccountExtensionRecord.CLAIM_MARKET_ID.get(extension);
+        long claimDraw = getRefundableDraw(extension);
         addToClaim(account, change);
         if (change < 0 && claimMarketId != 0) {
-            releaseCover(state.markets.getMarket(claimMarketId), -change);
+            reduceClaimDraw(extension, releaseCover(state.markets.getMarket(claimMarketId), -change, claimDraw));
         } else if (AccountRecord.POSITION_COUNT.get(account) == 0) {
             addToReserve(Math.clamp(change, 0, getFreeCash()));
         } else {
@@ -112,6 +117,7 @@ public final class InsuranceFund {
                 state.getRules().defersStaleDecisions() ? GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global) - claim : 0;
         long payment = Math.clamp(getReserve() - otherClaims, 0, Math.min(claim, maxAmount));
         addToClaim(account, -payment);
+        reduceClaimDraw(claimExtension(account), payment);
         addToReserve(-payment);
         return payment;
     }
@@ -147,6 +153,7 @@ public final class InsuranceFund {
         long remainingAmount = Math.abs(change);
         long cap = computeCap();
         long drawSum = 0;
+        long extension = claimExtension(account);
         long maxPart = change > 0 && StaleMarks.hasStalePosition(state, account)
                 ? accounts.getInsuranceClaim(account) - change
                 : Long.MAX_VALUE;
@@ -159,11 +166,18 @@ public final class InsuranceFund {
             remainingWeight -= weight;
             if (part > maxPart) {
                 maxPart = part;
-                AccountExtensionRecord.CLAIM_MARKET_ID.set(claimExtension(account), marketId);
+                if (marketId != AccountExtensionRecord.CLAIM_MARKET_ID.get(extension)) {
+                    AccountExtensionRecord.resetClaimMarket(extension, marketId);
+                }
             }
             market.prepareWrite();
-            drawSum +=
-                    change > 0 ? chargeMarket(market, part, cap, getFreeCash() - drawSum) : -refundMarket(market, part);
+            long draw = change > 0
+                    ? chargeMarket(market, part, cap, getFreeCash() - drawSum)
+                    : -refundMarket(market, part, part);
+            if (draw > 0 && marketId == AccountExtensionRecord.CLAIM_MARKET_ID.get(extension)) {
+                addClaimDraw(extension, draw);
+            }
+            drawSum += draw;
         }
         return drawSum;
     }
@@ -178,23 +192,46 @@ public final class InsuranceFund {
         return draw;
     }
 
-    /** Takes {@code amount} back from the market's excess first, and returns the part that lowers its draw. */
-    private long refundMarket(Market market, long amount) {
+    /** Takes {@code amount} back from the market's excess first, and returns the part that lowers its draw, up to {@code maxRefund}. */
+    private long refundMarket(Market market, long amount, long maxRefund) {
         long excessPart = Math.min(amount, MarketRecord.INSURANCE_EXCESS.get(market.record));
         MarketRecord.INSURANCE_EXCESS.add(market.record, -excessPart);
-        return InsuranceDraws.refundDraws(state, market, amount - excessPart);
+        return InsuranceDraws.refundDraws(state, market, Math.min(maxRefund, amount - excessPart));
     }
 
     /**
      * Returns to the fund the cover of a claim that has fallen by {@code amount}. The account may have left {@code market}, and a refund to
-     * its present markets would give the cover to their other claims.
+     * its present markets would give the cover to their other claims. Returns the refund to {@code market}, which is at most {@code
+     * claimDraw}, because its other draws belong to other claims.
      */
-    private void releaseCover(Market market, long amount) {
+    private long releaseCover(Market market, long amount, long claimDraw) {
         market.prepareWrite();
         long cover = Math.max(0, amount - MarketRecord.INSURANCE_EXCESS.get(market.record));
+        long refund = refundMarket(market, amount, claimDraw);
         // The rest may be a draw of another market. It must not count toward the cap both as a draw and as free cash.
-        InsuranceDraws.reduceTotal(state, cover - refundMarket(market, amount));
+        InsuranceDraws.reduceTotal(state, cover - refund);
         addToReserve(-cover);
+        return refund;
+    }
+
+    /** Returns 0 once the claim's first draw may have left the window. */
+    private long getRefundableDraw(long extension) {
+        long ageMs = state.getSteadyMs() - MINUTE_MS * AccountExtensionRecord.CLAIM_DRAW_TIME_MINUTES.get(extension);
+        return ageMs < getWindowMs() ? AccountExtensionRecord.CLAIM_DRAW.get(extension) : 0;
+    }
+
+    private void addClaimDraw(long extension, long amount) {
+        long claimDraw = getRefundableDraw(extension);
+        if (claimDraw == 0) {
+            AccountExtensionRecord.CLAIM_DRAW_TIME_MINUTES.set(
+                    extension, (int) Math.min(Integer.MAX_VALUE, state.getSteadyMs() / MINUTE_MS));
+        }
+        AccountExtensionRecord.CLAIM_DRAW.set(extension, Math.min(MAX_CLAIM_DRAW, claimDraw + amount));
+    }
+
+    private static void reduceClaimDraw(long extension, long amount) {
+        AccountExtensionRecord.CLAIM_DRAW.set(
+                extension, Math.max(0, AccountExtensionRecord.CLAIM_DRAW.get(extension) - amount));
     }
 
     private long sumWeights(long account, boolean isByLoss) {
@@ -218,7 +255,7 @@ public final class InsuranceFund {
         long extension = claimExtension(account);
         AccountExtensionRecord.INSURANCE_CLAIM.add(extension, amount);
         if (AccountExtensionRecord.INSURANCE_CLAIM.get(extension) == 0) {
-            AccountExtensionRecord.CLAIM_MARKET_ID.set(extension, 0);
+            AccountExtensionRecord.resetClaimMarket(extension, 0);
         }
         GlobalRecord.INSURANCE_CLAIM_TOTAL.add(global, amount);
     }
