@@ -7,22 +7,16 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 
 | Id | State | Bug |
 | --- | --- | --- |
+| [r6-archive4-01-rebuild-never-ends-on-slow-disk](bugs/r6-archive4-01-rebuild-never-ends-on-slow-disk.md) | open | The rebuild of an archive's index never ends while a flush takes over 1 s |
 | [r6-audit-01-slow-transfer-with-four-clusters](bugs/r6-audit-01-slow-transfer-with-four-clusters.md) | open | A leader that is cut off from the gateways hands over too slowly |
-| [r6-audit-02-damaged-watermark-file-stops-start](bugs/r6-audit-02-damaged-watermark-file-stops-start.md) | open | An operator does not start if its `archive-expected` is damaged |
 | [r6-clients-lead-20-stale-index-rejects-isolated-order](bugs/r6-clients-lead-20-stale-index-rejects-isolated-order.md) | open | With a stale index, an isolated order is rejected whatever the cash |
-| [r6-cluster2-01-restarted-standby-awaits-excluded-gateway](bugs/r6-cluster2-01-restarted-standby-awaits-excluded-gateway.md) | open | After a site's loss, one restart of a new operator blocks the upgrade |
 | [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | open | An abandoned history with two declarations outranks the new one |
-| [r6-console-02-stopped-standby-is-loading](bugs/r6-console-02-stopped-standby-is-loading.md) | open | A stopped standby has the stage `LOADING` |
-| [r6-console-03-standby-on-vacated-host](bugs/r6-console-03-standby-on-vacated-host.md) | open | `upgrade start` on one machine uses a vacated host |
-| [r6-console-04-registry-outage-is-understated](bugs/r6-console-04-registry-outage-is-understated.md) | open | The console understates an outage of the registry |
-| [r6-console-05-stale-lag-and-age](bugs/r6-console-05-stale-lag-and-age.md) | open | The console shows an outdated archive lag, and no age of checkpoints |
-| [r6-console-07-alarm-names-epoch-0](bugs/r6-console-07-alarm-names-epoch-0.md) | open | After a restart with the registry down, an alarm names epoch 0 |
+| [r6-cluster4-02-short-account-replay-delays-results](bugs/r6-cluster4-02-short-account-replay-delays-results.md) | open | An `ACCOUNT` replay of under 131,072 events can delay results |
 | [r6-engine-lead-08-trimming-has-no-budget](bugs/r6-engine-lead-08-trimming-has-no-budget.md) | open | Removals of reduce-only and tied orders have no budget |
-| [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | open | A return to earlier rules forgets transfer ids |
 | [r6-k04-stale-mark-liquidates-hedged-account](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | open | A mark from before an outage liquidates a hedged account |
 | [r6-k07-deposit-repeats-after-accept-loss](bugs/r6-k07-deposit-repeats-after-accept-loss.md) | open | A deposit executed twice after `registry --accept-loss` |
 | [r6-k11-late-retry-moves-cash-again](bugs/r6-k11-late-retry-moves-cash-again.md) | open | A withdrawal or transfer executes again after 10 minutes |
-| [r6-k12-silent-gateway-lets-orders-trade](bugs/r6-k12-silent-gateway-lets-orders-trade.md) | open | Orders trade for 5 s after their gateway loses power |
+| [r6-k13-missing-price-delays-all-stops](bugs/r6-k13-missing-price-delays-all-stops.md) | open | One missing price delays all markets' stops |
 | [r6-k14-fast-clock-fires-dead-man-switch](bugs/r6-k14-fast-clock-fires-dead-man-switch.md) | open | One fast clock of two fires a dead-man switch early |
 | [r6-k15-stop-misses-price-within-batch](bugs/r6-k15-stop-misses-price-within-batch.md) | open | A stop misses a price that returns within one batch |
 | [r6-k22-resent-cancel-reports-failure](bugs/r6-k22-resent-cancel-reports-failure.md) | open | A resent cancel reports -2011 although it cancelled the order |
@@ -35,31 +29,31 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k39-descriptor-limit-leaves-clients-waiting](bugs/r6-k39-descriptor-limit-leaves-clients-waiting.md) | open | At a gateway's limit of open files, new clients wait without an answer |
 | [r6-k41-reconnect-storm](bugs/r6-k41-reconnect-storm.md) | open | A reconnect storm takes over 10 s and harms other clients |
 | [r6-k45-trader-blocks-return-to-rules-4](bugs/r6-k45-trader-blocks-return-to-rules-4.md) | open | Any trader can block a return to rules version 4 |
+| [r6-k46-journal-is-never-truncated](bugs/r6-k46-journal-is-never-truncated.md) | open | The registry's journal was never truncated |
 | [r6-k47-index-rebuild-refuses-reads](bugs/r6-k47-index-rebuild-refuses-reads.md) | open | An archive refuses history reads while its index trails |
 | [r6-k48-slow-leader](bugs/r6-k48-slow-leader.md) | open | A capped leader causes refusals, and a long silence slows the next failover |
-| [r6-k53-unauthenticated-confirmations](bugs/r6-k53-unauthenticated-confirmations.md) | open | `move-node` and `declare-lost` trust the status port |
 | [r6-k57-rate-limit-multiplies-by-gateways](bugs/r6-k57-rate-limit-multiplies-by-gateways.md) | open | An owner gets its rate limit at each gateway |
 | [r6-ledger-03-faucet-request-exhausts-supply](bugs/r6-ledger-03-faucet-request-exhausts-supply.md) | open | One unsigned funding took a faucet exchange's whole supply |
-| [r6-ledger-08-retention-makes-empty-lists-errors](bugs/r6-ledger-08-retention-makes-empty-lists-errors.md) | open | With a retention, an empty list is an error although nothing has expired |
 | [r6-ledger-lead-05-client-cannot-reach-the-leader](bugs/r6-ledger-lead-05-client-cannot-reach-the-leader.md) | open | A client that reaches only the registry's followers is refused |
-| [r6-operations-03-repeated-add-gateway-adds-two](bugs/r6-operations-03-repeated-add-gateway-adds-two.md) | open | Repeating an interrupted `add-gateway` can add a second gateway |
-| [r6-operations-06-outdated-bundle-reverts-settings](bugs/r6-operations-06-outdated-bundle-reverts-settings.md) | open | `host install` accepts an outdated bundle, and reverts `settings.toml` |
-| [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | open | A return to rules version 4 resets the insurance cap |
-| [r6-ops-06-no-restart-after-going-back](bugs/r6-ops-06-no-restart-after-going-back.md) | open | After going back on one machine, `cluster up` starts the wrong release |
-| [r6-ops-07-rebuilt-administrator-loses-move](bugs/r6-ops-07-rebuilt-administrator-loses-move.md) | open | Rebuilding the administrator's directory undoes the end of a move |
-| [r6-ops2-03-finished-move-blocks-restarts](bugs/r6-ops2-03-finished-move-blocks-restarts.md) | open | After a finished move, the restart check refuses on the other hosts |
+| [r6-ops2-lead-01-unnoticed-rollback](bugs/r6-ops2-lead-01-unnoticed-rollback.md) | open | After an unnoticed rollback, the missing operator erases later orders |
+| [r6-ops3-lead-copied-directory-creates-a-voter](bugs/r6-ops3-lead-copied-directory-creates-a-voter.md) | open | A copy of a host directory from before the installation gets a first log |
+| [r6-ops3-lead-exhausted-operator-blames-archives](bugs/r6-ops3-lead-exhausted-operator-blames-archives.md) | open | A partitioned operator that is retired or has an exhausted log advises declaring the archives lost |
 | [r6-record-lead-02-no-upgrade-at-distant-sites](bugs/r6-record-lead-02-no-upgrade-at-distant-sites.md) | open | Between sites that are 100 ms apart, every upgrade aborts |
+| [r6-record3-06-declared-loss-reissues-secret](bugs/r6-record3-06-declared-loss-reissues-secret.md) | open | After `declare-lost`, a lost key's secret opens another account, and a revoked key works |
 | [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Rejections defeat the search for margin waivers |
-| [r6-reports-05-edited-shard-count-ignored](bugs/r6-reports-05-edited-shard-count-ignored.md) | open | A gateway ignores an edited `shard_count` |
-| [r6-rules2-02-awaited-haircut-lets-winner-shift-gain](bugs/r6-rules2-02-awaited-haircut-lets-winner-shift-gain.md) | open | A small halted position delays a winner's whole haircut |
-| [r6-rules2-03-halt-gives-deficit-without-gap](bugs/r6-rules2-03-halt-gives-deficit-without-gap.md) | open | During a halt, one owner of opposite hedges gains from a move without a gap |
+| [r6-restore-lead-removal-ignores-saved-fills](bugs/r6-restore-lead-removal-ignores-saved-fills.md) | open | `remove-archive` can remove the only archive with saved fills or with the snapshot after a hole |
 | [r6-rules2-06-provisional-deficit-cuts-bystander](bugs/r6-rules2-06-provisional-deficit-cuts-bystander.md) | open | A deficit that never existed empties the fund and cuts another market's winner |
 | [r6-sessions-reserved-connections-fill-a-shard](bugs/r6-sessions-reserved-connections-fill-a-shard.md) | open | 1,024 owners with 32 connections each fill a shard |
 | [r6-stale-01-report-order-changes-balances](bugs/r6-stale-01-report-order-changes-balances.md) | open | After an outage, the order of the first reports changes balances |
-| [r6-stale-02-deficit-stays-uncovered-during-halt](bugs/r6-stale-02-deficit-stays-uncovered-during-halt.md) | open | A deficit stays uncovered while its account has a position in a halted market |
 | [r6-stress-lead-4-web-streams-delay-cancels](bugs/r6-stress-lead-4-web-streams-delay-cancels.md) | open | One owner's 400 user data streams delay another's REST cancel |
+| [r6-tools3-02-no-warning-on-separate-hosts](bugs/r6-tools3-02-no-warning-on-separate-hosts.md) | open | After going back, a restore does not warn that the earlier release cannot start |
+| [r6-tools3-lead-continued-addition-ignores-options](bugs/r6-tools3-lead-continued-addition-ignores-options.md) | open | A continued `add-gateway` ignores another `--shards` or `--site` |
+| [r6-tools3-lead-removed-archive-stays-suspended](bugs/r6-tools3-lead-removed-archive-stays-suspended.md) | open | An archive that is removed during its move stays suspended |
+| [r6-tools3-lead-repeated-init-deletes-later-keys](bugs/r6-tools3-lead-repeated-init-deletes-later-keys.md) | open | The repetition of an interrupted `init` deletes keys that it did not generate |
+| [r6-tools3-lead-retirement-forgets-interrupted-upgrade](bugs/r6-tools3-lead-retirement-forgets-interrupted-upgrade.md) | open | `upgrade retire` of any cluster forgets an interrupted upgrade |
 | [r6-web2-01-resent-cancel-all-executes-twice](bugs/r6-web2-01-resent-cancel-all-executes-twice.md) | open | A resent cancel-all executes twice, and cancels later orders |
 | [r6-web2-04-order-list-starts-before-its-first-id](bugs/r6-web2-04-order-list-starts-before-its-first-id.md) | open | `allOrders` from an `orderId` starts with an earlier liquidation |
+| [r6-audit-02-damaged-watermark-file-stops-start](bugs/r6-audit-02-damaged-watermark-file-stops-start.md) | fixed | A server does not start if a small state file is damaged |
 | [r6-ci-01-owner-proof-needs-receipts](bugs/r6-ci-01-owner-proof-needs-receipts.md) | fixed | An owner's balance proof fails while the operators are down |
 | [r6-clients-01-sessions-are-never-freed](bugs/r6-clients-01-sessions-are-never-freed.md) | fixed | Sessions were never freed, so plain use locked a key out for good |
 | [r6-clients-02-owner-transfer-ignores-client-id](bugs/r6-clients-02-owner-transfer-ignores-client-id.md) | fixed | An owner key's transfer ignores `clientTranId` |
@@ -90,8 +84,30 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-clients2-04-raised-limit-keeps-web-input-budget](bugs/r6-clients2-04-raised-limit-keeps-web-input-budget.md) | fixed | A raised rate limit does not raise the web API's input budget |
 | [r6-clients2-05-zero-public-key-hides-secret](bugs/r6-clients2-05-zero-public-key-hides-secret.md) | fixed | Two wrong replies to the creation of a key |
 | [r6-clients2-06-pipelined-transfer-is-overtaken](bugs/r6-clients2-06-pipelined-transfer-is-overtaken.md) | fixed | Under rules version 5, a later call overtakes an owner's transfer with a client id |
+| [r6-clients2-lead-amend-of-stop-has-wrong-code](bugs/r6-clients2-lead-amend-of-stop-has-wrong-code.md) | fixed | An amend of an untriggered stop is -2021 |
+| [r6-clients2-lead-margin-repeat-is-not-marked](bugs/r6-clients2-lead-margin-repeat-is-not-marked.md) | fixed | `margin add --client-id` does not mark a repeat |
+| [r6-clients2-lead-one-history-table-blocks-the-others](bugs/r6-clients2-lead-one-history-table-blocks-the-others.md) | fixed | One failed history table of the page hides the other two |
+| [r6-clients2-lead-watch-book-ends-subscription](bugs/r6-clients2-lead-watch-book-ends-subscription.md) | fixed | `watchBook` of an unlisted market ends an accepted subscription |
+| [r6-clients2-lead-withdrawal-list-gives-wrong-advice](bugs/r6-clients2-lead-withdrawal-list-gives-wrong-advice.md) | fixed | The error of a withdrawal list before a gap gives advice that cannot help |
+| [r6-clients3-01-proxy-shares-signature-budget](bugs/r6-clients3-01-proxy-shares-signature-budget.md) | fixed | Behind a proxy, one owner's calls get another's cancels refused |
+| [r6-clients3-03-accept-queue-starves-new-connections](bugs/r6-clients3-03-accept-queue-starves-new-connections.md) | fixed | One address keeps the accept queue of the web port full |
+| [r6-clients3-04-page-hides-history-gap](bugs/r6-clients3-04-page-hides-history-gap.md) | fixed | The page shows a list that a gap has cut as complete |
+| [r6-clients3-05-new-browser-needs-the-registry](bugs/r6-clients3-05-new-browser-needs-the-registry.md) | fixed | Without the registry, an owner in a new browser cannot see or cancel its orders |
+| [r6-clients3-lead-order-list-gives-wrong-advice](bugs/r6-clients3-lead-order-list-gives-wrong-advice.md) | fixed | The error of an order list before a gap gives advice that cannot help |
+| [r6-clients3-lead-page-keeps-removed-gateways](bugs/r6-clients3-lead-page-keeps-removed-gateways.md) | fixed | An open page never learns of added gateways |
+| [r6-clients3-lead-ticker-ignores-added-archive](bugs/r6-clients3-lead-ticker-ignores-added-archive.md) | fixed | A ticker stays partial after the first archive is added |
+| [r6-cluster2-01-restarted-standby-awaits-excluded-gateway](bugs/r6-cluster2-01-restarted-standby-awaits-excluded-gateway.md) | fixed | After a site's loss, one restart of a new operator blocks the upgrade |
+| [r6-cluster2-lead-no-move-after-handoff](bugs/r6-cluster2-lead-no-move-after-handoff.md) | fixed | No `move-node` works between the handoff and the gateways' restart |
+| [r6-cluster2-leads](bugs/r6-cluster2-leads.md) | fixed | Four leads in the gateway and the operator |
+| [r6-cluster4-01-account-replay-drops-gateway](bugs/r6-cluster4-01-account-replay-drops-gateway.md) | fixed | A long `ACCOUNT` replay delays results by 2 s and drops the gateway |
 | [r6-console-01-stale-gateway-addresses](bugs/r6-console-01-stale-gateway-addresses.md) | fixed | The console misses a halt after its gateways are replaced |
+| [r6-console-02-stopped-standby-is-loading](bugs/r6-console-02-stopped-standby-is-loading.md) | fixed | A stopped standby has the stage `LOADING` |
+| [r6-console-03-standby-on-vacated-host](bugs/r6-console-03-standby-on-vacated-host.md) | fixed | `upgrade start` on one machine uses a vacated host |
+| [r6-console-04-registry-outage-is-understated](bugs/r6-console-04-registry-outage-is-understated.md) | fixed | The console understates an outage of the registry |
+| [r6-console-05-stale-lag-and-age](bugs/r6-console-05-stale-lag-and-age.md) | fixed | The console shows an outdated archive lag, and no age of checkpoints |
 | [r6-console-06-stalled-leader-blames-archive](bugs/r6-console-06-stalled-leader-blames-archive.md) | fixed | A follower blames the archive for the leader's stalled engine |
+| [r6-console-07-alarm-names-epoch-0](bugs/r6-console-07-alarm-names-epoch-0.md) | fixed | After a restart with the registry down, an alarm names epoch 0 |
+| [r6-console-07-timeout-names-no-cause](bugs/r6-console-07-timeout-names-no-cause.md) | fixed | `cluster up` times out without naming the registry |
 | [r6-core-01-adoption-stops-timers](bugs/r6-core-01-adoption-stops-timers.md) | fixed | `--adopt-state` stops every timer for the length of its pause |
 | [r6-core-02-restart-after-handoff-skips-outage](bugs/r6-core-02-restart-after-handoff-skips-outage.md) | fixed | After a handoff, a restart of both clusters hides the outage from timers |
 | [r6-core-03-no-transfer-with-full-logs](bugs/r6-core-03-no-transfer-with-full-logs.md) | fixed | With logs over 80% full, a leader that no gateway reaches never hands over |
@@ -113,7 +129,11 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-engine-lead-05-isolated-market-ignores-order-limit](bugs/r6-engine-lead-05-isolated-market-ignores-order-limit.md) | fixed | A change of the open-order limit never reaches isolated markets |
 | [r6-engine-lead-06-haircut-of-hedged-isolated-account](bugs/r6-engine-lead-06-haircut-of-hedged-isolated-account.md) | fixed | A haircut cuts an isolated gain that a loss elsewhere offsets |
 | [r6-engine-lead-07-relisted-market-keeps-last-price](bugs/r6-engine-lead-07-relisted-market-keeps-last-price.md) | fixed | A relisted market keeps its last price |
+| [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | fixed | A return to earlier rules forgets transfer ids |
+| [r6-engine4-01-ended-claim-erases-paid-draws](bugs/r6-engine4-01-ended-claim-erases-paid-draws.md) | fixed | The end of a hedger's apparent deficit erases a market's paid draws |
 | [r6-feed-01-fills-overwrite-account-events](bugs/r6-feed-01-fills-overwrite-account-events.md) | fixed | The copies of the fills shorten the history of account events |
+| [r6-fence3-01-fence-rejects-later-history](bugs/r6-fence3-01-fence-rejects-later-history.md) | fixed | The fence of a declaration rejects a later history |
+| [r6-fence3-lead-04-late-vote-request-deposes-leader](bugs/r6-fence3-lead-04-late-vote-request-deposes-leader.md) | fixed | A late vote request deposes a working leader |
 | [r6-history-01-registry-closed-after-restore](bugs/r6-history-01-registry-closed-after-restore.md) | fixed | After the restore of a majority, the registry stayed closed |
 | [r6-history-02-adoption-without-archive](bugs/r6-history-02-adoption-without-archive.md) | fixed | An adoption without a current archive stopped trading for 120 s |
 | [r6-history-03-upgrade-with-an-archive-down](bugs/r6-history-03-upgrade-with-an-archive-down.md) | fixed | `upgrade run` with one of two archives down left every history read refused |
@@ -129,11 +149,12 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k01-release-before-gateway-sync](bugs/r6-k01-release-before-gateway-sync.md) | fixed | Results leave before the gateway's sync |
 | [r6-k02-readmission-record-rolled-back](bugs/r6-k02-readmission-record-rolled-back.md) | fixed | A rolled-back readmission record hides an old operator disk |
 | [r6-k03-confirm-journal-pays-twice](bugs/r6-k03-confirm-journal-pays-twice.md) | fixed | `registry --confirm-journal` let a claim be paid twice |
+| [r6-k05-winner-shifts-its-haircut](bugs/r6-k05-winner-shifts-its-haircut.md) | fixed | A gap's winner shifts its haircut to the other winners by one trade |
 | [r6-k06-haircut-in-another-market](bugs/r6-k06-haircut-in-another-market.md) | fixed | A gain in another market is cut while half of the fund remains |
 | [r6-k08-lost-owner-cannot-deposit](bugs/r6-k08-lost-owner-cannot-deposit.md) | fixed | An owner whose first funding was lost could never deposit again |
 | [r6-k09-one-archive-releases-the-log](bugs/r6-k09-one-archive-releases-the-log.md) | fixed | One archive releases the operators' log |
 | [r6-k10-no-source-restores](bugs/r6-k10-no-source-restores.md) | fixed | Nothing restores while the archive lags a registered checkpoint |
-| [r6-k13-missing-price-delays-all-stops](bugs/r6-k13-missing-price-delays-all-stops.md) | fixed | One missing price delays all markets' stops |
+| [r6-k12-silent-gateway-lets-orders-trade](bugs/r6-k12-silent-gateway-lets-orders-trade.md) | fixed | Orders trade for 5 s after their gateway loses power |
 | [r6-k17-unchecked-replay-tail](bugs/r6-k17-unchecked-replay-tail.md) | fixed | A replay that differs in the last 20 ms is served while the releasing gateway is down |
 | [r6-k18-archive-serves-replaced-entries](bugs/r6-k18-archive-serves-replaced-entries.md) | fixed | An archive serves rolled-back entries |
 | [r6-k19-registry-reads-from-old-disks](bugs/r6-k19-registry-reads-from-old-disks.md) | fixed | The registry answered reads from old disks |
@@ -142,11 +163,14 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k25-clock-step-blocks-the-book](bugs/r6-k25-clock-step-blocks-the-book.md) | fixed | An unconfirmed clock step blocks the book |
 | [r6-k27-cut-off-operator-raises-critical-alarm](bugs/r6-k27-cut-off-operator-raises-critical-alarm.md) | fixed | A cut-off operator raises the critical alarm of a false checkpoint |
 | [r6-k38-replica-has-subject-of-mirror](bugs/r6-k38-replica-has-subject-of-mirror.md) | fixed | An upgrade from b9a7f895 could stop settlement on a shared registry host |
-| [r6-k46-journal-is-never-truncated](bugs/r6-k46-journal-is-never-truncated.md) | fixed | The registry's journal was never truncated |
+| [r6-k53-unauthenticated-confirmations](bugs/r6-k53-unauthenticated-confirmations.md) | fixed | `move-node` and `declare-lost` trust the status port |
 | [r6-k57-one-owner-exhausts-account-ids](bugs/r6-k57-one-owner-exhausts-account-ids.md) | refuted | One funded owner can use up the account ids |
 | [r6-k58-min-id-takes-the-last-key-id](bugs/r6-k58-min-id-takes-the-last-key-id.md) | fixed | A client's `minId` could take the last key id |
+| [r6-k61-benchmark-excuses-every-fault](bugs/r6-k61-benchmark-excuses-every-fault.md) | fixed | The benchmark's checks of P8 and P9 excused every fault |
 | [r6-k67-model-lacks-gateway-rollbacks](bugs/r6-k67-model-lacks-gateway-rollbacks.md) | fixed | The recovery model has no rollbacks of gateways |
 | [r6-k69-breached-accounts-not-liquidated](bugs/r6-k69-breached-accounts-not-liquidated.md) | refuted | One update breached 62,560 accounts, and 62,550 were liquidated |
+| [r6-last4-01-stalled-reads-delay-pipelined-cancel](bugs/r6-last4-01-stalled-reads-delay-pipelined-cancel.md) | fixed | Stalled reads delay a pipelined cancel by 500 ms each |
+| [r6-last4-02-repeated-install-disables-first-log](bugs/r6-last4-02-repeated-install-disables-first-log.md) | fixed | A second `host install` disables the steps that create a first log |
 | [r6-late-01-second-restore-breaks-surviving-keys](bugs/r6-late-01-second-restore-breaks-surviving-keys.md) | fixed | A restore that was corrected from the archive broke keys that the archive held |
 | [r6-late-02-retention-refuses-withdrawal-history](bugs/r6-late-02-retention-refuses-withdrawal-history.md) | fixed | With a retention, a withdrawal history with `endTime` was always refused |
 | [r6-late-03-waiver-pays-claim-twice](bugs/r6-late-03-waiver-pays-claim-twice.md) | fixed | After the restore of a majority, a registry on an old disk pays a claim twice |
@@ -156,6 +180,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ledger-05-deposit-credited-without-receipt](bugs/r6-ledger-05-deposit-credited-without-receipt.md) | fixed | A deposit was credited although no operator had stored its receipt |
 | [r6-ledger-06-key-change-blocks-journal-return](bugs/r6-ledger-06-key-change-blocks-journal-return.md) | fixed | A key change took the number of a lost deposit, which could then never return |
 | [r6-ledger-07-archive-clock-step-hides-new-history](bugs/r6-ledger-07-archive-clock-step-hides-new-history.md) | fixed | A brief clock step hides an archive's later history |
+| [r6-ledger-08-retention-makes-empty-lists-errors](bugs/r6-ledger-08-retention-makes-empty-lists-errors.md) | fixed | With a retention, an empty list is an error although nothing has expired |
 | [r6-ledger-09-funding-repeat-refused-by-export-key](bugs/r6-ledger-09-funding-repeat-refused-by-export-key.md) | fixed | The repetition that `wallet --fund --export-key` asked for was refused |
 | [r6-ledger-10-rebuilt-registry-starts-new-journal](bugs/r6-ledger-10-rebuilt-registry-starts-new-journal.md) | fixed | A rebuilt registry host started a second journal |
 | [r6-ledger-11-stalled-leader-disk-stops-registry](bugs/r6-ledger-11-stalled-leader-disk-stops-registry.md) | fixed | A stalled disk at the registry's leader stopped transfers for 20 s |
@@ -163,22 +188,40 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ledger-lead-06-no-snapshot-for-the-first-range](bugs/r6-ledger-lead-06-no-snapshot-for-the-first-range.md) | refuted | An archive asks for no snapshot if its log starts at position 1 |
 | [r6-ledger-lead-07-one-gap-uses-up-the-comparison](bugs/r6-ledger-lead-07-one-gap-uses-up-the-comparison.md) | fixed | A read reported a gap although the other archive had the rows |
 | [r6-manifest-with-crlf](bugs/r6-manifest-with-crlf.md) | fixed | A manifest with CRLF line endings gets a misleading error |
+| [r6-manual-contradictions](bugs/r6-manual-contradictions.md) | fixed | The manual contradicted itself in 16 places |
+| [r6-money3-01-deferred-hedge-draws-fund-without-gap](bugs/r6-money3-01-deferred-hedge-draws-fund-without-gap.md) | fixed | A deferred liquidation of a hedge draws the fund without a gap |
+| [r6-money3-02-held-reserve-pays-beyond-cap](bugs/r6-money3-02-held-reserve-pays-beyond-cap.md) | fixed | The cover of a deficit that never existed pays the halted market's gap |
 | [r6-operations-01-rejected-revocation-applied-by-restore](bugs/r6-operations-01-rejected-revocation-applied-by-restore.md) | fixed | A rejected `admin revoke-key` takes effect at a restore |
 | [r6-operations-02-second-removal-leaves-one-gateway](bugs/r6-operations-02-second-removal-leaves-one-gateway.md) | fixed | A second `remove-gateway` leaves one gateway |
+| [r6-operations-03-repeated-add-gateway-adds-two](bugs/r6-operations-03-repeated-add-gateway-adds-two.md) | fixed | Repeating an interrupted `add-gateway` can add a second gateway |
+| [r6-operations-03-repeated-upgrade-adds-a-cluster](bugs/r6-operations-03-repeated-upgrade-adds-a-cluster.md) | fixed | Repeating an interrupted upgrade adds a further cluster |
 | [r6-operations-04-restore-runbook-cannot-retire](bugs/r6-operations-04-restore-runbook-cannot-retire.md) | fixed | The restore procedure fails while the previous cluster is not retired |
 | [r6-operations-05-remove-archive-ignores-sites](bugs/r6-operations-05-remove-archive-ignores-sites.md) | fixed | `remove-archive` ignores the sites |
+| [r6-operations-06-outdated-bundle-reverts-settings](bugs/r6-operations-06-outdated-bundle-reverts-settings.md) | fixed | `host install` accepts an outdated bundle, and reverts `settings.toml` |
 | [r6-operations-07-going-back-awaits-removed-gateway](bugs/r6-operations-07-going-back-awaits-removed-gateway.md) | fixed | An earlier release waits for a removed gateway |
 | [r6-operations-08-restore-revives-keys-of-revoked-key](bugs/r6-operations-08-restore-revives-keys-of-revoked-key.md) | fixed | A restore revives the keys that a revoked key created |
 | [r6-operations-09-move-node-stops-every-gateway](bugs/r6-operations-09-move-node-stops-every-gateway.md) | fixed | `move-node` stops every gateway |
 | [r6-operations-10-standby-disables-site-check](bugs/r6-operations-10-standby-disables-site-check.md) | fixed | A standby cluster disables the check of the sites |
 | [r6-operations-11-restore-accepts-abandoned-history](bugs/r6-operations-11-restore-accepts-abandoned-history.md) | fixed | `restore` accepts a backup of an abandoned history |
 | [r6-ops-01-restore-reissues-key-ids](bugs/r6-ops-01-restore-reissues-key-ids.md) | fixed | After a restore, one trader's secret opened another's account |
+| [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | fixed | A return to rules version 4 resets the insurance cap |
 | [r6-ops-04-restore-on-hosts-revives-revoked-key](bugs/r6-ops-04-restore-on-hosts-revives-revoked-key.md) | fixed | On separate hosts, a restore revives a revoked key |
 | [r6-ops-05-upgrade-leaves-mirror-running](bugs/r6-ops-05-upgrade-leaves-mirror-running.md) | fixed | `cluster down` left the registry's mirror of b9a7f895 running |
+| [r6-ops-06-no-restart-after-going-back](bugs/r6-ops-06-no-restart-after-going-back.md) | fixed | After going back on one machine, `cluster up` starts the wrong release |
+| [r6-ops-07-rebuilt-administrator-loses-move](bugs/r6-ops-07-rebuilt-administrator-loses-move.md) | fixed | Rebuilding the administrator's directory undoes the end of a move |
 | [r6-ops-09-restore-keeps-history-id](bugs/r6-ops-09-restore-keeps-history-id.md) | fixed | `restore --history-id` with the present id lost orders under an unchanged id |
 | [r6-ops2-01-declared-server-returns](bugs/r6-ops2-01-declared-server-returns.md) | fixed | A server that was declared lost returns, and erases later orders |
 | [r6-ops2-02-installer-never-restarts-single-registry](bugs/r6-ops2-02-installer-never-restarts-single-registry.md) | fixed | On separate hosts, the upgrade from 0.1.0 could not be completed |
+| [r6-ops2-03-finished-move-blocks-restarts](bugs/r6-ops2-03-finished-move-blocks-restarts.md) | fixed | After a finished move, the restart check refuses on the other hosts |
 | [r6-ops2-04-interrupted-restore-cannot-be-repeated](bugs/r6-ops2-04-interrupted-restore-cannot-be-repeated.md) | fixed | An interrupted restore could not be repeated |
+| [r6-ops3-01-move-counts-leaderless-operator](bugs/r6-ops3-01-move-counts-leaderless-operator.md) | fixed | `move-node` counts an operator that is cut off from its peers |
+| [r6-ops3-02-lost-site-blocks-retirement](bugs/r6-ops3-02-lost-site-blocks-retirement.md) | fixed | After the loss of a site, the old cluster cannot be retired |
+| [r6-ops3-03-declared-archives-block-retirement](bugs/r6-ops3-03-declared-archives-block-retirement.md) | fixed | `upgrade retire` waits for archives that are declared lost |
+| [r6-ops3-04-move-breaks-shared-host](bugs/r6-ops3-04-move-breaks-shared-host.md) | fixed | A move breaks `cluster up` and `doctor` on the old host |
+| [r6-ops3-lead-alarm-claims-shortage-of-space](bugs/r6-ops3-lead-alarm-claims-shortage-of-space.md) | fixed | The alarm about a second archive claims a shortage of space |
+| [r6-ops3-lead-early-key-backup-creates-a-voter](bugs/r6-ops3-lead-early-key-backup-creates-a-voter.md) | fixed | A backup of keys from before the first installation makes a rebuilt host a voter |
+| [r6-ops3-lead-partitioned-operator-blames-archives](bugs/r6-ops3-lead-partitioned-operator-blames-archives.md) | fixed | A partitioned operator advises declaring the archives lost |
+| [r6-ops3-lead-removal-accepts-lagging-archive](bugs/r6-ops3-lead-removal-accepts-lagging-archive.md) | fixed | `remove-archive` accepts a remaining archive that lags |
 | [r6-page-01-double-click](bugs/r6-page-01-double-click.md) | fixed | A double click acts twice |
 | [r6-page-02-number-fields](bugs/r6-page-02-number-fields.md) | fixed | A number field sends another number |
 | [r6-page-03-form-of-another-market](bugs/r6-page-03-form-of-another-market.md) | fixed | A form's values go to another market |
@@ -199,6 +242,12 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-record2-01-lagging-operator-blocks-recovery](bugs/r6-record2-01-lagging-operator-blocks-recovery.md) | fixed | A lagging operator blocks a recovery while a gateway is excluded |
 | [r6-record2-02-one-fast-clock-sets-latest](bugs/r6-record2-02-one-fast-clock-sets-latest.md) | fixed | With one operator down, one fast clock stops good-till-date orders and owners' withdrawals |
 | [r6-record2-03-logged-hashes-end-runs](bugs/r6-record2-03-logged-hashes-end-runs.md) | fixed | Logged hashes end each run of batches |
+| [r6-record2-lead-03-operator-without-state-blocks-recovery](bugs/r6-record2-lead-03-operator-without-state-blocks-recovery.md) | fixed | An operator without a state blocks a recovery while a gateway is excluded |
+| [r6-record3-01-gateway-json-bit-stops-trading](bugs/r6-record3-01-gateway-json-bit-stops-trading.md) | fixed | One changed bit in a gateway's `watermark.json` stopped the exchange |
+| [r6-record3-02-damaged-revoked-keys](bugs/r6-record3-02-damaged-revoked-keys.md) | fixed | Damage to a gateway's `revoked-keys` revokes valid keys at a restore |
+| [r6-record3-04-restore-across-upgrade-reissues-secret](bugs/r6-record3-04-restore-across-upgrade-reissues-secret.md) | fixed | A restore across an upgrade gives a lost secret to another firm |
+| [r6-record3-05-restore-ends-owners-key-creation](bugs/r6-record3-05-restore-ends-owners-key-creation.md) | fixed | After a restore, owner keys can create no key or sub-account |
+| [r6-record3-07-stop-ends-outage-grace](bugs/r6-record3-07-stop-ends-outage-grace.md) | fixed | Other traders' stops get a solvent account liquidated within the grace period |
 | [r6-recovery-01-restore-drops-waived-fill](bugs/r6-recovery-01-restore-drops-waived-fill.md) | fixed | A restore from an operator changes fills after the last checkpoint |
 | [r6-reference-trims-without-a-match](bugs/r6-reference-trims-without-a-match.md) | fixed | The reference engine trims a position that the engine leaves |
 | [r6-registry2-01-abandoned-snapshot-replaces-journal](bugs/r6-registry2-01-abandoned-snapshot-replaces-journal.md) | fixed | The snapshot of an abandoned journal replaced the confirmed one |
@@ -207,7 +256,18 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-reports-01-close-position-stop-leaves-position](bugs/r6-reports-01-close-position-stop-leaves-position.md) | fixed | A `closePosition` stop with a fill no longer closes the whole position |
 | [r6-reports-02-isolated-funding-omits-position](bugs/r6-reports-02-isolated-funding-omits-position.md) | fixed | The user data stream omits an isolated position that pays funding |
 | [r6-reports-04-margin-mode-rejected-after-mass-cancel](bugs/r6-reports-04-margin-mode-rejected-after-mass-cancel.md) | fixed | A change of the margin mode is rejected for orders that are already cancelled |
+| [r6-reports-05-edited-shard-count-ignored](bugs/r6-reports-05-edited-shard-count-ignored.md) | fixed | A gateway ignores an edited `shard_count` |
 | [r6-reports-06-no-rebate-against-liquidation](bugs/r6-reports-06-no-rebate-against-liquidation.md) | fixed | A maker gets no rebate for a fill against a liquidation |
+| [r6-restore-01-rules-5-ignore-an-owners-client-id](bugs/r6-restore-01-rules-5-ignore-an-owners-client-id.md) | fixed | Under rules version 5, an owner key's `clientTranId` is ignored |
+| [r6-restore-02-restore-replays-irreproducible-results](bugs/r6-restore-02-restore-replays-irreproducible-results.md) | fixed | `restore` refuses a sound source after a result that no build reproduces |
+| [r6-restore-03-restore-hangs-on-looping-input](bugs/r6-restore-03-restore-hangs-on-looping-input.md) | fixed | `restore` hangs on another log that ends with a looping input |
+| [r6-restore-04-rejected-batch-revokes-key](bugs/r6-restore-04-rejected-batch-revokes-key.md) | fixed | A restore applies the revocation of a rejected batch |
+| [r6-restore-05-tools-succeed-without-a-result](bugs/r6-restore-05-tools-succeed-without-a-result.md) | fixed | `diff`, `replay --trace` and `backup` exit with 0 without having done their job |
+| [r6-restore-06-failed-revocation-keeps-its-record](bugs/r6-restore-06-failed-revocation-keeps-its-record.md) | fixed | `admin revoke-key` keeps its record after a failure |
+| [r6-restore-07-third-restore-loses-key-ranges](bugs/r6-restore-07-third-restore-loses-key-ranges.md) | fixed | A restore from an abandoned history loses that history's key ranges |
+| [r6-restore-08-revoked-key-is-listed](bugs/r6-restore-08-revoked-key-is-listed.md) | fixed | After a restore, a revoked key is listed as valid |
+| [r6-restore-09-status-prints-epoch-0](bugs/r6-restore-09-status-prints-epoch-0.md) | fixed | `upgrade status` prints `epoch=0` once the old cluster is retired |
+| [r6-restore-leads](bugs/r6-restore-leads.md) | refuted | Leads about restores and returns that needed no change of code |
 | [r6-review-04-timeout-counts-as-a-stop](bugs/r6-review-04-timeout-counts-as-a-stop.md) | fixed | A timeout ends two safety checks |
 | [r6-review-13-manifest-version-before-revocation](bugs/r6-review-13-manifest-version-before-revocation.md) | fixed | A registry replica reported a manifest before it applied its revocations |
 | [r6-review-13-reject-input-exit-code](bugs/r6-review-13-reject-input-exit-code.md) | fixed | `reject-input` exits with 0 without a majority |
@@ -219,19 +279,27 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-rules-03-stop-drains-cross-cash-beside-an-order](bugs/r6-rules-03-stop-drains-cross-cash-beside-an-order.md) | fixed | Beside a resting bid, a stop drains cross cash into an isolated position |
 | [r6-rules-04-cancel-during-stale-index-keeps-margin](bugs/r6-rules-04-cancel-during-stale-index-keeps-margin.md) | fixed | An isolated order that is cancelled at a stale index loses its margin in the next gap |
 | [r6-rules2-01-halted-position-moves-deficit-to-other-market](bugs/r6-rules2-01-halted-position-moves-deficit-to-other-market.md) | fixed | A halted position moves a gap's deficit to the halted market |
+| [r6-rules2-02-awaited-haircut-lets-winner-shift-gain](bugs/r6-rules2-02-awaited-haircut-lets-winner-shift-gain.md) | fixed | A small halted position delays a winner's whole haircut |
+| [r6-rules2-03-halt-gives-deficit-without-gap](bugs/r6-rules2-03-halt-gives-deficit-without-gap.md) | fixed | During a halt, one owner of opposite hedges gains from a move without a gap |
 | [r6-rules2-04-stop-fires-while-gateway-is-silent](bugs/r6-rules2-04-stop-fires-while-gateway-is-silent.md) | fixed | A stop with cancel-on-disconnect fires while its gateway is silent |
 | [r6-rules2-05-resumed-gateway-counts-as-silent](bugs/r6-rules2-05-resumed-gateway-counts-as-silent.md) | fixed | A gateway's first order after a pause cancels its own makers' orders |
+| [r6-rules2-lead-03-queued-price-survives-halt](bugs/r6-rules2-lead-03-queued-price-survives-halt.md) | fixed | A queued price fires stops after a halt |
+| [r6-rules2-lead-08-old-excess-survives-upgrade](bugs/r6-rules2-lead-08-old-excess-survives-upgrade.md) | fixed | After an upgrade, the winners of an old gap's market pay for a new gap |
 | [r6-sdk-book-callback-misses-failure](bugs/r6-sdk-book-callback-misses-failure.md) | fixed | A `watchBook` callback is not told when its market data session fails |
 | [r6-sessions-03-revoked-key-spends-input-budget](bugs/r6-sessions-03-revoked-key-spends-input-budget.md) | fixed | A revoked key's connections spent its firm's input budget |
 | [r6-sessions-04-new-account-takes-funded-wallet](bugs/r6-sessions-04-new-account-takes-funded-wallet.md) | fixed | `admin create-account` took the id of a funded wallet |
 | [r6-sessions-06-revoked-key-closes-connections](bugs/r6-sessions-06-revoked-key-closes-connections.md) | fixed | A revoked key's refused logins closed another owner's connections |
 | [r6-sessions-revoked-keys-use-up-the-quota](bugs/r6-sessions-revoked-keys-use-up-the-quota.md) | fixed | An owner key can create only 256 keys in its lifetime |
+| [r6-stale-02-deficit-stays-uncovered-during-halt](bugs/r6-stale-02-deficit-stays-uncovered-during-halt.md) | fixed | A deficit stays uncovered while its account has a position in a halted market |
 | [r6-stress-01-idle-keys-multiply-events](bugs/r6-stress-01-idle-keys-multiply-events.md) | fixed | One owner's keys multiplied its events on the thread of all REST calls |
 | [r6-stress-02-owners-take-all-web-sessions](bugs/r6-stress-02-owners-take-all-web-sessions.md) | fixed | Four owners took all web sessions of a gateway |
 | [r6-stress-03-empty-quote-rejected](bugs/r6-stress-03-empty-quote-rejected.md) | fixed | Another maker's cancels make an empty mass quote fail |
 | [r6-stress-04-backup-blocks-deposits](bugs/r6-stress-04-backup-blocks-deposits.md) | fixed | A registry backup to a slow volume stopped all transfers |
 | [r6-stress-05-risk-limits-missing-from-reads](bugs/r6-stress-05-risk-limits-missing-from-reads.md) | fixed | Revoked keys hide a live key's risk limits |
 | [r6-stress-lead-3-batches-hold-the-web-thread](bugs/r6-stress-lead-3-batches-hold-the-web-thread.md) | fixed | Calls far above the rate limit delayed other traders' REST cancels |
+| [r6-tools3-01-pending-change-blocks-upgrade](bugs/r6-tools3-01-pending-change-blocks-upgrade.md) | fixed | A refused repetition of `add-gateway` blocks the upgrade for good |
+| [r6-tools3-02-restore-after-going-back-cannot-start](bugs/r6-tools3-02-restore-after-going-back-cannot-start.md) | fixed | After going back and a restore, `cluster up` fails |
+| [r6-tools3-03-stale-upgrade-record-skips-next-upgrade](bugs/r6-tools3-03-stale-upgrade-record-skips-next-upgrade.md) | fixed | After an interrupted `upgrade run`, `upgrade start` creates no cluster |
 | [r6-user-01-watched-position](bugs/r6-user-01-watched-position.md) | fixed | CCXT's `watchPositions` keeps a wrong size |
 | [r6-user-02-error-classes](bugs/r6-user-02-error-classes.md) | fixed | CCXT raises a generic error for common rejections |
 | [r6-user-03-liquidation-missing-from-orders](bugs/r6-user-03-liquidation-missing-from-orders.md) | fixed | The order history omits liquidations |
@@ -240,6 +308,11 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-user-06-close-status](bugs/r6-user-06-close-status.md) | fixed | A restart closes streams as a normal closure |
 | [r6-web2-02-renewed-withdrawal-executes-twice](bugs/r6-web2-02-renewed-withdrawal-executes-twice.md) | fixed | "Send again" withdraws twice after a crash of the browser |
 | [r6-web2-03-page-leaves-its-only-working-gateway](bugs/r6-web2-03-page-leaves-its-only-working-gateway.md) | fixed | While the registry is down, the page leaves its only working gateway |
+| [r6-web2-lead-alternating-pipeline-is-refused](bugs/r6-web2-lead-alternating-pipeline-is-refused.md) | fixed | A pipeline that alternates reads and commands gets -1008 |
+| [r6-web2-lead-watch-book-on-failed-session](bugs/r6-web2-lead-watch-book-on-failed-session.md) | fixed | `watchBook` on a failed session ends silently |
+| [r6-web3-01-resent-cancel-of-stops-is-rejected](bugs/r6-web3-01-resent-cancel-of-stops-is-rejected.md) | fixed | The resend of an interrupted cancel of all stops is rejected |
+| [r6-web3-02-cancel-all-fails-at-a-return](bugs/r6-web3-02-cancel-all-fails-at-a-return.md) | fixed | A cancel-all is refused after a return to rules version 5 |
+| [r6-web3-03-pipeline-of-stop-cancels-is-refused](bugs/r6-web3-03-pipeline-of-stop-cancels-is-refused.md) | fixed | A long pipeline of cancels of all stops is refused |
 | [engine-01-unchecked-replay-tail](bugs/engine-01-unchecked-replay-tail.md) | fixed | The check of a replay omits the last released outputs |
 | [fifth-audit-02](bugs/fifth-audit-02-late-answer-with-stalled-majority.md) | fixed | A request waits over 1 s for its answer while a majority's disks are stalled |
 | [fifth-sdk-05](bugs/fifth-sdk-05-partial-ticker-during-replay.md) | fixed | A restarted gateway serves a partial ticker while fills are replayed |

@@ -1,6 +1,6 @@
 # r6-audit-01: a leader that is cut off from the gateways hands over too slowly
 
-State: open. Its main cause is fixed, and the command has not been repeated since.
+State: open. One cause is fixed, but the command still fails.
 
 **Found by** `bin/audit --clusters 4 --faults 48 --timing` on 4a16a9fd, at the first attempt, on an otherwise idle machine with 32 cores.
 
@@ -18,6 +18,9 @@ In one case the election then took 270 ms, while small snapshots took 300 ms to 
 With simulated CPU waits that give those delays, the gaps of ten seeds went from 466 to 767 ms (mean 646) to 388 to 612 ms (mean 517).
 
 **Failed attempt.** With only the higher threshold, the mean was 538 ms. The shorter wait first let one long pause of the leader suffice for a transfer.
+
+**After the fix.** On a72f2751 the command failed again in the same two clusters, with gaps of 695 and 1,736 ms, 10 s after their first faults at most. The leaders now decided after 249 and 326 ms.
+In the second case the election took 0.4 s, and acknowledgments resumed about 1 s after it; that time is unexplained. The run kept 22 of 32 cores busy on average, and a fourth cluster was still starting.
 
 **Cost.** On busy CPUs, a pause of all gateways can sooner cause a needless transfer.
 

@@ -1,6 +1,6 @@
 # An archive refuses history reads while its index trails
 
-State: fixed for the fill of a hole. It is open after a restart, which a handoff to new rules needs, and at 1,000,000 requests a second.
+State: open after a restart, which a handoff to new rules needs, and at 1,000,000 requests a second. It is fixed for the fill of a hole.
 
 **Found by** a model review of the open bugs.
 

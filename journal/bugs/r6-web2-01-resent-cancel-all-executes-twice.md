@@ -1,6 +1,6 @@
 # A resent cancel-all executes twice, and cancels later orders
 
-State: fixed for cancels from rules version 6 on. It is open for the listen key behind a proxy that keeps its connection open.
+State: open for the listen key behind a proxy that keeps its connection open. It is fixed for cancels from rules version 6 on.
 
 **Found by** a model tester, with Binance's SDK behind a proxy that delayed one request by 2.5 s.
 
