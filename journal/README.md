@@ -250,6 +250,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-record3-07-stop-ends-outage-grace](bugs/r6-record3-07-stop-ends-outage-grace.md) | fixed | Other traders' stops get a solvent account liquidated within the grace period |
 | [r6-recovery-01-restore-drops-waived-fill](bugs/r6-recovery-01-restore-drops-waived-fill.md) | fixed | A restore from an operator changes fills after the last checkpoint |
 | [r6-reference-trims-without-a-match](bugs/r6-reference-trims-without-a-match.md) | fixed | The reference engine trims a position that the engine leaves |
+| [r6-registry-empty-replica-elects-old-journal](bugs/r6-registry-empty-replica-elects-old-journal.md) | fixed | A replica with an empty disk elects a leader with an old journal |
 | [r6-registry2-01-abandoned-snapshot-replaces-journal](bugs/r6-registry2-01-abandoned-snapshot-replaces-journal.md) | fixed | The snapshot of an abandoned journal replaced the confirmed one |
 | [r6-registry2-02-incomplete-snapshot-erases-journal](bugs/r6-registry2-02-incomplete-snapshot-erases-journal.md) | fixed | An incomplete snapshot erased the registry's intact old journal |
 | [r6-registry2-03-stale-state-orphans-owner](bugs/r6-registry2-03-stale-state-orphans-owner.md) | fixed | `registry --accept-loss` took an old backup as the current state |

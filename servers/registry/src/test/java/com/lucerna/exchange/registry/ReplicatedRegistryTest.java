@@ -325,6 +325,36 @@ class ReplicatedRegistryTest {
 
     @Test
     void emptyDiskFormsNoMajorityWithAReplicaThatIsBehind() {
+        startAnEmptyReplicaAndOneThatIsBehind();
+        try (var _ = cluster.startOperators()) {
+            assertNoReadIsAnswered();
+        }
+
+        cluster.startReplicas(2);
+        checkTransfers();
+    }
+
+    @Test
+    void emptyDiskThatHasCopiedTheJournalElectsNoReplicaThatIsBehind() {
+        startAnEmptyReplicaAndOneThatIsBehind();
+        // It serves its journal, but takes no part in elections, as just after its start.
+        cluster.launchReplica(2, _ -> {});
+        cluster.waitUntil(
+                "the empty replica has copied the journal",
+                () -> cluster.getStored(1)
+                        .getLocalJournal()
+                        .getHead()
+                        .equals(cluster.getStored(2).getLocalJournal().getHead()));
+        cluster.stopReplicas(2);
+        try (var _ = cluster.startOperators()) {
+            assertNoReadIsAnswered();
+        }
+
+        cluster.startReplicas(2);
+        checkTransfers();
+    }
+
+    private void startAnEmptyReplicaAndOneThatIsBehind() {
         startAndFundVault();
         cluster.stopReplicas(0);
         cluster.waitUntil(
@@ -336,12 +366,6 @@ class ReplicatedRegistryTest {
 
         cluster.launchReplica(0);
         cluster.launchReplica(1);
-        try (var _ = cluster.startOperators()) {
-            assertNoReadIsAnswered();
-        }
-
-        cluster.startReplicas(2);
-        checkTransfers();
     }
 
     @Test

@@ -138,7 +138,10 @@ final class JournalStateMachine implements AutoCloseable {
         return result == CopyResult.COMPLETE;
     }
 
-    /** Returns whether the journal now holds every applied entry, which takes the leader's journal or those of all other replicas. */
+    /**
+     * Returns whether the journal now holds every applied entry, which takes the leader's journal or those of all other replicas.
+     * Those must be equal, because a replica with a new log would vote for one that is behind.
+     */
     boolean copyCommittedEntries() {
         for (Map.Entry<Integer, JsonHttpClient> peer : peersById.entrySet()) {
             if (peer.getValue().isLeader()) {
@@ -151,7 +154,16 @@ final class JournalStateMachine implements AutoCloseable {
                     "journal=" + journal
                             + " and that of another replica have different histories; remove the one that does not belong to this deployment");
         }
-        return !results.contains(CopyResult.UNAVAILABLE);
+        return !results.contains(CopyResult.UNAVAILABLE)
+                && peersById.values().stream().allMatch(this::hasSameHead);
+    }
+
+    private boolean hasSameHead(JsonHttpClient peer) {
+        try {
+            return peer.getResource("head", JournalHead.class).equals(journal.getHead());
+        } catch (RegistryException _) {
+            return false;
+        }
     }
 
     /** Returns whether every other replica answers a route that earlier releases, which cannot apply a snapshot, lack. Any thread may call it. */

@@ -83,7 +83,7 @@ public final class RaftJournal implements Journal, Replication {
         if (Files.notExists(logDirectory) || !ReplicaAgent.hasIntactLog(logDirectory)) {
             if (!machine.copyCommittedEntries()) {
                 throw new RegistryUnavailableException(
-                        "a replica without a log needs the leader, or both other replicas");
+                        "a replica without a log needs the leader, or both other replicas with equal journals");
             }
             if (replicaId == 0 && local.getHead().entryCount() == 0) {
                 initializer.run();
