@@ -174,6 +174,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-late-01-second-restore-breaks-surviving-keys](bugs/r6-late-01-second-restore-breaks-surviving-keys.md) | fixed | A restore that was corrected from the archive broke keys that the archive held |
 | [r6-late-02-retention-refuses-withdrawal-history](bugs/r6-late-02-retention-refuses-withdrawal-history.md) | fixed | With a retention, a withdrawal history with `endTime` was always refused |
 | [r6-late-03-waiver-pays-claim-twice](bugs/r6-late-03-waiver-pays-claim-twice.md) | fixed | After the restore of a majority, a registry on an old disk pays a claim twice |
+| [r6-launcher-port-ranges-run-out](bugs/r6-launcher-port-ranges-run-out.md) | fixed | One process uses up all port ranges |
 | [r6-ledger-01-sub-account-takes-funded-id](bugs/r6-ledger-01-sub-account-takes-funded-id.md) | fixed | A stranger's sub-account took the id of a funded wallet |
 | [r6-ledger-02-high-id-stops-owner-keys](bugs/r6-ledger-02-high-id-stops-owner-keys.md) | fixed | One high id ended sub-accounts or key creation for every owner key |
 | [r6-ledger-04-zero-owner-key](bugs/r6-ledger-04-zero-owner-key.md) | fixed | An owner key of small order needed no private key |

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
 
 /** Finds unused loopback ports below the kernel's ephemeral range, where no outgoing connection can take them. */
 final class FreePorts {
@@ -15,13 +16,19 @@ final class FreePorts {
     private static final int RANGE_LENGTH = 128;
     private static final int RANGE_COUNT = 127;
 
-    /** A socket on the last port of each range handed out, which tells other processes that the range is taken. */
+    /** A process that creates many deployments would otherwise reserve every range. */
+    private static final int MAX_RESERVATION_COUNT = 16;
+
+    /** A socket on the last port of each of the latest ranges handed out, which tells other processes that the range is taken. */
     private static final List<ServerSocket> RESERVATIONS = new ArrayList<>();
 
     private FreePorts() {}
 
     /** Returns the first port of a free range that holds the servers of a deployment and of several upgrades. */
     static synchronized int findRange() {
+        while (RESERVATIONS.size() >= MAX_RESERVATION_COUNT) {
+            CloseHelper.close(RESERVATIONS.removeFirst());
+        }
         return new SecureRandom()
                 .ints(RANGE_COUNT, 0, RANGE_COUNT)
                 .map(index -> FIRST_PORT + index * RANGE_LENGTH)
