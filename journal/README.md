@@ -7,7 +7,6 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 
 | Id | State | Bug |
 | --- | --- | --- |
-| [r6-archive4-01-rebuild-never-ends-on-slow-disk](bugs/r6-archive4-01-rebuild-never-ends-on-slow-disk.md) | open | The rebuild of an archive's index never ends while a flush takes over 1 s |
 | [r6-audit-01-slow-transfer-with-four-clusters](bugs/r6-audit-01-slow-transfer-with-four-clusters.md) | open | A leader that is cut off from the gateways hands over too slowly |
 | [r6-clients-lead-20-stale-index-rejects-isolated-order](bugs/r6-clients-lead-20-stale-index-rejects-isolated-order.md) | open | With a stale index, an isolated order is rejected whatever the cash |
 | [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | open | An abandoned history with two declarations outranks the new one |
@@ -53,6 +52,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-tools3-lead-retirement-forgets-interrupted-upgrade](bugs/r6-tools3-lead-retirement-forgets-interrupted-upgrade.md) | open | `upgrade retire` of any cluster forgets an interrupted upgrade |
 | [r6-web2-01-resent-cancel-all-executes-twice](bugs/r6-web2-01-resent-cancel-all-executes-twice.md) | open | A resent cancel-all executes twice, and cancels later orders |
 | [r6-web2-04-order-list-starts-before-its-first-id](bugs/r6-web2-04-order-list-starts-before-its-first-id.md) | open | `allOrders` from an `orderId` starts with an earlier liquidation |
+| [r6-archive4-01-rebuild-never-ends-on-slow-disk](bugs/r6-archive4-01-rebuild-never-ends-on-slow-disk.md) | fixed | The rebuild of an archive's index never ends while a flush takes over 1 s |
 | [r6-audit-02-damaged-watermark-file-stops-start](bugs/r6-audit-02-damaged-watermark-file-stops-start.md) | fixed | A server does not start if a small state file is damaged |
 | [r6-ci-01-owner-proof-needs-receipts](bugs/r6-ci-01-owner-proof-needs-receipts.md) | fixed | An owner's balance proof fails while the operators are down |
 | [r6-clients-01-sessions-are-never-freed](bugs/r6-clients-01-sessions-are-never-freed.md) | fixed | Sessions were never freed, so plain use locked a key out for good |

@@ -459,3 +459,5 @@ The console's scenario "follows an upgrade" expects `UNREACHABLE` for a cluster 
 The console's scenario "shows only the new exchange" now waits for the page's reload. It failed one full run on a busy machine, because it read the page during that reload. Its assertions are the same. Nobody else has read this change.
 
 `OwnerMessagesTest` required a key whose revocation a restore had lost to be absent from the list, which [was a bug](bugs/r6-restore-08-revoked-key-is-listed.md). It now requires that key without scopes. A second model found it as strict.
+
+`SecondArchiveTest.missingArchiveStopsNoOrder` expects the reworded alarm. `HoleFillingTest` and `HistoryIndexTest` are back at their state before the undone second index. Nobody else has read these changes.

@@ -1,6 +1,6 @@
 # The rebuild of an archive's index never ends while a flush takes over 1 s
 
-State: open.
+State: fixed, by undoing [the second index](r6-k47-index-rebuild-refuses-reads.md). Its test went with it. The cost is that reads are refused during a rebuild again.
 
 **Found by** a model tester, on real processes. It is a regression.
 
@@ -9,5 +9,3 @@ State: open.
 **Cause.** `IndexRebuilder.advanceRebuild` takes the final step only after a background step of under 1 s, and each ends with a flush.
 
 **Possible fix, not tried.** Take the final step once the lag no longer falls, and raise an alarm during a rebuild. Omitting the flush of a short step would cover only slow disks.
-
-**Test.** `HoleFillingTest.rebuildEndsAlthoughEachStepTakesOverOneSecond`, expected to fail. It delays whole steps, not the flush.

@@ -1,6 +1,6 @@
 # An archive refuses history reads while its index trails
 
-State: open after a restart, which a handoff to new rules needs, and at 1,000,000 requests a second. It is fixed for the fill of a hole.
+State: open.
 
 **Found by** a model review of the open bugs.
 
@@ -8,14 +8,9 @@ State: open after a restart, which a handoff to new rules needs, and at 1,000,00
 
 **Cause.** A late fill makes the index start again before the hole. At that rate, indexing is slower than the log.
 
-**Fix.** The rows after a gap are right, so the index goes on serving and following the log. `IndexRebuilder` builds a second one with a second engine. Once both are at one position and have one output hash, the
-second one's files replace the first's. The file `truncated-from` stays until then, so a crash leads to the earlier rebuild in place, as do a failure and a new hole.
+**Failed attempt.** 0c1c307d built a second index while the first kept serving, and then exchanged them. Meanwhile reads reported a gap although the status had no hole, which failed `ArchiveHoleTest` on a busy machine.
+On a slow disk [that never ended](r6-archive4-01-rebuild-never-ends-on-slow-disk.md). It was undone. Another attempt must report the hole until the exchange.
 
 **Rejected.** Indexing only the filled range would leave the gap's opening balances, imported fills and id times, and wrong candles and order times around it.
 
-**Cost.** During the rebuild, the memory of a second engine and store, and the disk space of a second index. It uses two threads where the rebuild in place has three, and never ends while the log is faster. Reads wait for the exchange of the files, which was not timed.
-
-**Open.** A restarted archive replays from its last snapshot before it answers, and an archive of the earlier release cannot execute new rules. At 1,000,000 requests a second
-the remedy is a faster index. Neither was attempted.
-
-**Tests.** `HoleFillingTest.indexStaysCurrentWhileAnOldHoleIsFilled`, and in `HistoryIndexTest`, `indexesNewEntriesDuringAndAfterTheRebuildForAFilledHole` and the three tests after it. `HoleFillingTest.completeIndexIsCurrentAfterARestart` is an expected failure.
+**Test.** `HoleFillingTest.indexStaysCurrentWhileAnOldHoleIsFilled`, an expected failure. It covers only the fill.

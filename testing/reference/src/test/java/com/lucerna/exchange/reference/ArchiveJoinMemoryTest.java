@@ -98,7 +98,6 @@ final class ArchiveJoinMemoryTest {
                     () -> 0,
                     Runnable::run,
                     Runnable::run,
-                    Runnable::run,
                     () -> 0);
             System.out.println(STATE_MARKER);
             indexer.requestPosition(2);

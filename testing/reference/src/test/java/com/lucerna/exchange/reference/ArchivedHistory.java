@@ -53,7 +53,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -83,7 +82,6 @@ final class ArchivedHistory implements AutoCloseable {
     long expiryTimeMs;
     boolean isAlarmExpected;
     int failingWriteCount;
-    volatile Executor rebuildExecutor = Runnable::run;
 
     ArchivedHistory(Path directory, long seed, int batchCount) throws IOException {
         this(directory, seed, batchCount, RulesVersion.CURRENT);
@@ -293,7 +291,7 @@ final class ArchivedHistory implements AutoCloseable {
         }
     }
 
-    HistoryIndexer createIndexer() {
+    private HistoryIndexer createIndexer() {
         return new HistoryIndexer(
                 log,
                 () -> statePositions.stream()
@@ -303,7 +301,6 @@ final class ArchivedHistory implements AutoCloseable {
                 () -> expiryTimeMs,
                 Runnable::run,
                 this::executeWrite,
-                task -> rebuildExecutor.execute(task),
                 () -> timeNs);
     }
 

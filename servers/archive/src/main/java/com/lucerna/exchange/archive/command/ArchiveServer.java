@@ -132,7 +132,6 @@ final class ArchiveServer {
                 archiveClock::getRowExpiryTimeMs,
                 createExecutor("history-rows", 1),
                 createExecutor("history-writer", 1),
-                createExecutor("history-rebuild", 2),
                 clock);
         Network serverNetwork = serverLoop.createNetwork(credentials);
         historyServer = new HistoryServer(

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.archive.history;
 
-import static java.util.Objects.requireNonNull;
-
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
 import com.lucerna.exchange.archive.index.Row;
@@ -27,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.agrona.collections.IntHashSet;
@@ -74,7 +71,6 @@ public final class HistoryIndexer implements Agent {
     private final Executor rowExecutor;
     private final Executor writeExecutor;
     private final NanoClock clock;
-    private final IndexRebuilder rebuilder;
     private final AtomicLong awaitedPosition = new AtomicLong();
     private final AtomicLong executingPosition = new AtomicLong(EngineStallDetector.IDLE);
     private MarginWaiverSearch waiverSearch = new MarginWaiverSearch();
@@ -87,13 +83,7 @@ public final class HistoryIndexer implements Agent {
     /** A start before this position would lead into a hole. */
     private long minStartPosition;
 
-    /** Whether the store is the replacement of an {@link IndexRebuilder}. The log's truncated position is then kept for the index. */
-    private boolean isReplacement;
-
-    private boolean hasStartedRun;
-    private long maxPosition = Long.MAX_VALUE;
-    private int truncationCount;
-    private volatile int invalidationCount;
+    private volatile int truncationCount;
     private long submittedPosition;
     private long lastSubmitNs;
     private long retryTimeNs;
@@ -128,7 +118,6 @@ public final class HistoryIndexer implements Agent {
         }
     }
 
-    /** {@code rebuildExecutor} needs two threads, because its tasks wait for their writes. */
     public HistoryIndexer(
             ArchivedLog log,
             Supplier<List<StartState>> stateLister,
@@ -136,7 +125,6 @@ public final class HistoryIndexer implements Agent {
             LongSupplier expiryTimeSupplier,
             Executor rowExecutor,
             Executor writeExecutor,
-            Executor rebuildExecutor,
             NanoClock clock) {
         this.log = log;
         this.stateLister = stateLister;
@@ -145,22 +133,6 @@ public final class HistoryIndexer implements Agent {
         this.rowExecutor = rowExecutor;
         this.writeExecutor = writeExecutor;
         this.clock = clock;
-        rebuilder = new IndexRebuilder(
-                store,
-                replacement -> {
-                    var indexer = new HistoryIndexer(
-                            log,
-                            stateLister,
-                            replacement,
-                            expiryTimeSupplier,
-                            Runnable::run,
-                            rebuildExecutor,
-                            rebuildExecutor,
-                            clock);
-                    indexer.isReplacement = true;
-                    return indexer;
-                },
-                rebuildExecutor);
         retryTimeNs = clock.nanoTime();
         lastSubmitNs = retryTimeNs;
         nextAdoptionCheckNs = retryTimeNs;
@@ -173,7 +145,7 @@ public final class HistoryIndexer implements Agent {
 
     /** Any thread may call it. The rows of a truncated log count for nothing, also before this agent has noticed that. */
     public IndexedState getIndexedState() {
-        return invalidationCount == log.getInvalidationCount() ? indexed : IndexedState.NONE;
+        return truncationCount == log.getTruncationCount() ? indexed : IndexedState.NONE;
     }
 
     /** Returns the position of the entry that the engine is executing, or {@link EngineStallDetector#IDLE}. Thread-safe. */
@@ -194,13 +166,12 @@ public final class HistoryIndexer implements Agent {
     @Override
     public int doWork() {
         try {
-            int logTruncationCount = log.getTruncationCount();
-            if (truncationCount != logTruncationCount && hasSkippedFilledHole()) {
-                LOGGER.info("a hole has been filled; building a replacement of the index");
-                truncationCount = logTruncationCount;
-                rebuilder.startRebuild();
-            } else if (truncationCount != logTruncationCount || (run == null && rebuilder.isActive())) {
-                restartIndexing();
+            if (truncationCount != log.getTruncationCount()) {
+                endRun();
+                truncationCount = log.getTruncationCount();
+                waiverSearch = new MarginWaiverSearch();
+                minStartPosition = 0;
+                retryTimeNs = clock.nanoTime();
             }
             if (mismatchedState != null && clock.nanoTime() - nextAdoptionCheckNs >= 0) {
                 nextAdoptionCheckNs = clock.nanoTime() + ADOPTION_CHECK_INTERVAL_NS;
@@ -209,11 +180,7 @@ public final class HistoryIndexer implements Agent {
             if (run == null && clock.nanoTime() - retryTimeNs >= 0) {
                 startRun();
             }
-            int entryCount = run == null ? 0 : executeEntries(run);
-            if (run != null && rebuilder.isActive()) {
-                continueRebuild(run);
-            }
-            return entryCount;
+            return run == null ? 0 : executeEntries(run);
         } catch (RuntimeException e) {
             if (e instanceof OutputMismatchException
                     && run != null
@@ -237,65 +204,6 @@ public final class HistoryIndexer implements Agent {
         }
     }
 
-    private void restartIndexing() {
-        endRun();
-        rebuilder.stopRebuild();
-        truncationCount = log.getTruncationCount();
-        invalidationCount = log.getInvalidationCount();
-        waiverSearch = new MarginWaiverSearch();
-        minStartPosition = 0;
-        retryTimeNs = clock.nanoTime();
-    }
-
-    /** Returns whether the log has only gained entries for which the index has a gap, so that its rows are still right. */
-    private boolean hasSkippedFilledHole() {
-        return !isReplacement
-                && invalidationCount == log.getInvalidationCount()
-                && run != null
-                && run.writer != null
-                && log.findTruncatedPosition().orElse(Long.MAX_VALUE)
-                        <= readProgress().position();
-    }
-
-    /** Replaces the rows once the rebuild has reached the run, which then continues with its engine. */
-    private void continueRebuild(Run current) {
-        ClusterState state = current.replay.getState();
-        HistoryIndexer replacement = rebuilder.advanceRebuild(state.getPosition(), state.getTimeMs());
-        if (replacement == null) {
-            return;
-        }
-        if (requireNonNull(replacement.run).replay.getChain().getHashPrefix()
-                != current.replay.getChain().getHashPrefix()) {
-            throw new IllegalStateException(
-                    "the rebuilt index has another output hash at position=" + state.getPosition());
-        }
-        submitBatch(current, describeState(current));
-        write.join();
-        store.adoptRows(replacement.store);
-        current.writer = new HistoryWriter(store, readProgress(), current.accounts, expiryTimeSupplier);
-        current.hasUnfinishedGap = false;
-        log.clearInsertedPosition(truncationCount);
-        rebuilder.stopRebuild();
-        LOGGER.info("replaced the index at position={}", state.getPosition());
-    }
-
-    /** Executes no entry after {@code position}. Returns whether the store has the rows up to exactly that entry. */
-    boolean tryIndexThrough(long position, BooleanSupplier isCancelled) {
-        maxPosition = position;
-        int workCount;
-        do {
-            workCount = doWork();
-            if (alarm != null) {
-                throw new IllegalStateException("the rebuild failed: " + alarm);
-            }
-        } while (workCount > 0 && !isCancelled.getAsBoolean());
-        if (run == null || run.writer == null || run.replay.getState().getPosition() != position) {
-            return false;
-        }
-        flushBatch(run);
-        return true;
-    }
-
     /** Lets the next run start after the cluster whose results this release does not reproduce, if its state was adopted. */
     private void skipToAdoptedState(ClusterState failed) {
         stateLister.get().stream()
@@ -314,7 +222,7 @@ public final class HistoryIndexer implements Agent {
         mismatchedState = null;
         store.verifyBase();
         OptionalLong truncatedPosition = log.findTruncatedPosition();
-        if (truncatedPosition.isPresent() && !(isReplacement && hasStartedRun)) {
+        if (truncatedPosition.isPresent()) {
             // A hole can follow the truncation, and a replay would then never reach the rows of the removed entries.
             if (readProgress().position() >= truncatedPosition.getAsLong()) {
                 LOGGER.warn("the log has changed at position={}; rebuilding the index", truncatedPosition.getAsLong());
@@ -326,11 +234,8 @@ public final class HistoryIndexer implements Agent {
                 store.deleteExpiredCheckpoints(Long.MAX_VALUE);
                 store.resetRows();
             }
-            if (!isReplacement) {
-                log.clearTruncatedPosition(truncationCount);
-            }
+            log.clearTruncatedPosition(truncationCount);
         }
-        hasStartedRun = true;
         IndexProgress progress = readProgress();
         loadStartState(progress.position())
                 .ifPresent(
@@ -372,7 +277,7 @@ public final class HistoryIndexer implements Agent {
 
     private int executeEntries(Run current) {
         ClusterState state = current.replay.getState();
-        long lastPosition = Math.min(log.getLastPosition(), maxPosition);
+        long lastPosition = log.getLastPosition();
         int entryCount = 0;
         for (; ; entryCount++) {
             if (current.writer == null && !joinIndex(current)) {
@@ -408,15 +313,12 @@ public final class HistoryIndexer implements Agent {
             }
         }
         if (isBatchFull() || (write.isDone() && isBatchDue(state.getPosition()))) {
-            submitBatch(current, describeState(current));
+            submitBatch(
+                    current,
+                    new IndexedState(
+                            state.getPosition(), state.getTimeMs(), current.accounts.listAccountsWithVoidedOrders()));
         }
         return entryCount;
-    }
-
-    private static IndexedState describeState(Run current) {
-        ClusterState state = current.replay.getState();
-        return new IndexedState(
-                state.getPosition(), state.getTimeMs(), current.accounts.listAccountsWithVoidedOrders());
     }
 
     private @Nullable LogEntry executeNextEntry(Run current) {
@@ -534,7 +436,6 @@ public final class HistoryIndexer implements Agent {
     @Override
     public void onClose() {
         endRun();
-        rebuilder.stopAndWait();
     }
 
     @Override

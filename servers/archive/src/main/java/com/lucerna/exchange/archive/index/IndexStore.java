@@ -11,7 +11,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Checkpoint;
@@ -76,9 +75,7 @@ public final class IndexStore implements AutoCloseable {
     private final WriteOptions writeOptions;
 
     private final Path databaseDirectory;
-    private final Path replacementDirectory;
     private final IndexCheckpoints checkpoints;
-    private final int retentionDays;
     private final int retentionSeconds;
 
     /** Every use of {@link #database} holds the read lock, and its replacement the write lock. */
@@ -105,9 +102,6 @@ public final class IndexStore implements AutoCloseable {
         this.checkpoints = checkpoints;
         databaseDirectory = directory.resolve("rows");
         unverifiedMarker = directory.resolve("base-unverified");
-        replacementDirectory = directory.resolve("replacement");
-        this.retentionDays = retentionDays;
-        IoUtil.delete(replacementDirectory.toFile(), false);
 
         retentionSeconds = retentionDays == 0
                 ? 0
@@ -242,36 +236,6 @@ public final class IndexStore implements AutoCloseable {
             database = openDatabase();
             alarm = null;
         });
-    }
-
-    /** Opens a second store with the rows that {@link #resetRows} would keep. */
-    public IndexStore createReplacement() {
-        deleteReplacementFiles();
-        try {
-            return new IndexStore(replacementDirectory, checkpoints, retentionDays);
-        } catch (IOException e) {
-            throw createFailure(e);
-        }
-    }
-
-    /** Closes {@code replacement} and takes its rows. The previous rows stay on disk until {@link #deleteReplacementFiles}. */
-    public void adoptRows(IndexStore replacement) {
-        replacement.flushRows();
-        replacement.close();
-        runLocked(lock.writeLock(), () -> {
-            checkpoints.deleteOwnCheckpoints();
-            database.close();
-            Files.move(databaseDirectory, replacementDirectory.resolve("replaced"));
-            Files.move(replacement.databaseDirectory, databaseDirectory);
-            DurableFiles.syncDirectory(databaseDirectory.resolve(".."));
-            database = openDatabase();
-            alarm = null;
-        });
-    }
-
-    /** The replacement must be closed. */
-    public void deleteReplacementFiles() {
-        IoUtil.delete(replacementDirectory.toFile(), false);
     }
 
     /** Returns the rows as of now. */

@@ -33,7 +33,6 @@ public final class ArchivedLog {
     private volatile long lastPosition;
     private volatile long lastTimeMs;
     private int truncationCount;
-    private int invalidationCount;
     private long searchedPosition = Long.MAX_VALUE;
     private boolean hasUnannouncedInsertion;
 
@@ -67,11 +66,6 @@ public final class ArchivedLog {
     /** Returns a number that changes whenever entries are replaced or inserted, which invalidates every {@link LogCursor}. */
     public synchronized int getTruncationCount() {
         return truncationCount;
-    }
-
-    /** As {@link #getTruncationCount}, without the insertions, after which an index is incomplete but not wrong. */
-    public synchronized int getInvalidationCount() {
-        return invalidationCount;
     }
 
     /** Returns the runs of consecutive entries in ascending order. A hole lies between each two. */
@@ -130,13 +124,6 @@ public final class ArchivedLog {
         }
     }
 
-    /** As {@link #clearTruncatedPosition}, and also does nothing if an inserted segment is not announced yet. */
-    public synchronized void clearInsertedPosition(int handledCount) {
-        if (!hasUnannouncedInsertion) {
-            clearTruncatedPosition(handledCount);
-        }
-    }
-
     synchronized void saveTruncatedPosition(long position) {
         DurableFiles.replaceFile(
                 directory.resolve(TRUNCATION_FILE_NAME),
@@ -168,7 +155,6 @@ public final class ArchivedLog {
     public synchronized void invalidateIndex(long position) {
         saveTruncatedPosition(position);
         truncationCount++;
-        invalidationCount++;
     }
 
     /** Returns the position up to which every server has been asked for the missing entries. The index skips no later hole. */
@@ -237,7 +223,6 @@ public final class ArchivedLog {
     synchronized void markTruncated() {
         resetEnd();
         truncationCount++;
-        invalidationCount++;
     }
 
     synchronized void resetEnd() {

@@ -57,7 +57,7 @@ class SecondArchiveTest {
 
             assertThat(simulation.workload.listRefusalReasons()).isEmpty();
             assertThat(leader.createReport().log().baseIndex()).isGreaterThan(lastIndex);
-            assertThat(leader.createReport().alarms()).anyMatch(alarm -> alarm.contains("one disk holds that history"));
+            assertThat(leader.createReport().alarms()).anyMatch(alarm -> alarm.contains("only one disk may hold it"));
         });
     }
 
