@@ -11,6 +11,7 @@ import com.lucerna.exchange.webapi.session.CallTimeouts;
 import com.lucerna.exchange.webapi.session.ListenKeyState;
 import com.lucerna.exchange.webapi.session.RulesTracker;
 import com.lucerna.exchange.webapi.session.SharedRead;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.EpochClock;
@@ -58,16 +59,27 @@ public final class ListenKeyLease {
     }
 
     /**
-     * Deletes nothing unless {@code isCallerConnected} holds after the read of the rules version. The call has no signature, so only
-     * its closed connection marks an attempt that the client has abandoned, and that could delete the next listen key.
+     * Deletes nothing if the listen key of {@code keyGeneration} has ended, or if {@code isCallerConnected} is false after the reads.
+     * The call has no signature, so only these mark a late attempt, which could delete the next listen key.
      */
-    public CompletableFuture<?> deleteKey(BooleanSupplier isCallerConnected) {
-        return timeouts.limitWait(rules.readVersion()).thenCompose(version -> {
-            if (!isCallerConnected.getAsBoolean()) {
-                throw new ApiException(ApiException.REFUSED, "refused: the client has closed the connection");
-            }
-            return executeAction(ListenKeyAction.DELETE, version);
-        });
+    public CompletableFuture<?> deleteKey(OptionalInt keyGeneration, BooleanSupplier isCallerConnected) {
+        return timeouts.limitWait(rules.readVersion())
+                .thenCompose(version -> readIsCurrent(keyGeneration, version).thenCompose(isCurrent -> {
+                    if (!isCallerConnected.getAsBoolean()) {
+                        throw new ApiException(ApiException.REFUSED, "refused: the client has closed the connection");
+                    }
+                    return isCurrent
+                            ? executeAction(ListenKeyAction.DELETE, version).thenApply(_ -> true)
+                            : completedFuture(false);
+                }));
+    }
+
+    /** An empty {@code keyGeneration} denotes the current listen key. The cached state can lack a deletion at another gateway. */
+    private CompletableFuture<Boolean> readIsCurrent(OptionalInt keyGeneration, int rulesVersion) {
+        return keyGeneration.isEmpty()
+                ? completedFuture(true)
+                : executeAction(ListenKeyAction.READ, rulesVersion)
+                        .thenApply(state -> state.generation() == keyGeneration.getAsInt() && state.remainingMs() > 0);
     }
 
     /**

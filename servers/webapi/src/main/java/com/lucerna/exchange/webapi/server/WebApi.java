@@ -37,6 +37,7 @@ import com.lucerna.exchange.webapi.session.SessionExecutor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -158,14 +159,30 @@ public final class WebApi {
                 (account, formatter) -> account.waitForStream()
                         .thenCompose(_ -> account.listenKeyLease.renewKey())
                         .thenApply(formatter));
-        routes.put(
-                "DELETE /fapi/v1/listenKey",
-                (call, caller) -> callUnsigned(
-                        call,
-                        caller,
-                        (account, _) -> account.listenKeyLease
-                                .deleteKey(caller::isConnected)
-                                .thenApply(_ -> Json.createObject())));
+        routes.put("DELETE /fapi/v1/listenKey", this::deleteListenKey);
+    }
+
+    private CompletableFuture<byte[]> deleteListenKey(ApiCall call, Caller caller) {
+        ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
+        OptionalInt keyGeneration = findNamedGeneration(call, caller, key);
+        return callUnsigned(
+                key,
+                caller,
+                (account, _) -> account.listenKeyLease
+                        .deleteKey(keyGeneration, caller::isConnected)
+                        .thenApply(_ -> Json.createObject()));
+    }
+
+    /** Returns the generation of the call's {@code listenKey} parameter, which must be a listen key of {@code key}. */
+    private static OptionalInt findNamedGeneration(ApiCall call, Caller caller, ApiKey key) {
+        if (!call.parameters().has("listenKey")) {
+            return OptionalInt.empty();
+        }
+        ListenKey namedKey = caller.authenticateListener(call.parameters().getText("listenKey"));
+        if (namedKey.apiKey().keyId() != key.keyId()) {
+            throw new ApiException(ApiException.BAD_LISTEN_KEY, "This listenKey belongs to another API key.");
+        }
+        return OptionalInt.of(namedKey.generation());
     }
 
     private void addAlgoOrderRoutes(AlgoOrderEndpoints orders) {
@@ -319,14 +336,15 @@ public final class WebApi {
     /** The endpoint gets the function that formats the listen key of a generation. These calls run one at a time, and hold up no order. */
     private void addUnsigned(
             String route, BiFunction<WebAccount, Function<Integer, JsonNode>, CompletableFuture<JsonNode>> endpoint) {
-        routes.put(route, (call, caller) -> callUnsigned(call, caller, endpoint));
+        routes.put(
+                route,
+                (call, caller) -> callUnsigned(caller.authenticateCall(call, /* isSigned= */ false), caller, endpoint));
     }
 
     private CompletableFuture<byte[]> callUnsigned(
-            ApiCall call,
+            ApiKey key,
             Caller caller,
             BiFunction<WebAccount, Function<Integer, JsonNode>, CompletableFuture<JsonNode>> endpoint) {
-        ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
         CallSequencer sequencer = caller.getListenKeySequencer();
         Function<Integer, JsonNode> formatter = generation -> Json.createObject()
                 .put("listenKey", new ListenKey(key, generation).computeToken(caller.getHistoryId()));

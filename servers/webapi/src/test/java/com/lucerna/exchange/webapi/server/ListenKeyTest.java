@@ -3,11 +3,13 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.ListenKeyRegister;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ListenKeyEndedEncoder;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -126,6 +128,49 @@ class ListenKeyTest {
         assertThat(sendCall("PUT").status())
                 .as("renewal of the next listen key")
                 .isEqualTo(200);
+    }
+
+    @Test
+    void survivesALateDeletionThatNamesThePreviousKey() throws Exception {
+        String firstKey = createListenKey();
+        String request = createDeletion(firstKey);
+        assertThat(connection.call(request).status()).isEqualTo(200);
+        assertThat(subscribe(fixture, firstKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+        String nextKey = createListenKey();
+
+        assertThat(connection.call(request).status()).isEqualTo(200);
+
+        assertThat(subscribe(fixture, nextKey)).isZero();
+    }
+
+    @Test
+    void comparesTheNamedKeyWithTheExchangesStateBeforeADeletion() throws Exception {
+        fixture.shard.orders.rulesVersion = 5;
+        String firstKey = createListenKey();
+        // Another gateway has replaced the key, and this one has not received the event.
+        fixture.shard.orders.listenKeyGeneration = 1;
+
+        assertThat(connection.call(createDeletion(firstKey)).status()).isEqualTo(200);
+        assertThat(fixture.shard.orders.effects).doesNotContain("DELETE listen key");
+
+        assertThat(connection.call(createDeletion(createListenKey())).status()).isEqualTo(200);
+        assertThat(fixture.shard.orders.effects).endsWith("DELETE listen key");
+    }
+
+    @Test
+    void refusesADeletionThatNamesNoListenKeyOfItsApiKey() throws Exception {
+        String listenKey = createListenKey();
+        String foreignKey = ApiKey.derive(WebFixture.MASTER_SECRET, 8).computeListenKey(0);
+
+        for (String namedKey : List.of(foreignKey, listenKey + "1", "unknown")) {
+            assertThat(connection.call(createDeletion(namedKey)).getCode()).isEqualTo(ApiException.BAD_LISTEN_KEY);
+        }
+
+        assertThat(subscribe(fixture, listenKey)).isZero();
+    }
+
+    private String createDeletion(String listenKey) {
+        return fixture.signRequest("DELETE", "v1/listenKey", "listenKey=" + listenKey);
     }
 
     private void advanceMinutes(int minutes) {

@@ -66,6 +66,7 @@ final class ScriptedOrders {
     volatile long logTimeMs;
     volatile boolean rejectsAmendOfStop;
     volatile int rulesVersion = 4;
+    volatile int listenKeyGeneration;
     volatile boolean hasTradeScope = true;
     volatile Runnable queryListener = () -> {};
 
@@ -100,7 +101,7 @@ final class ScriptedOrders {
             case UpdateListenKeyDecoder.TEMPLATE_ID -> {
                 effects.add(
                         wrapDecoder(new UpdateListenKeyDecoder(), frame, offset).action() + " listen key");
-                result.value(Limits.LISTEN_KEY_LIFETIME_MS);
+                result.orderId(listenKeyGeneration).value(Limits.LISTEN_KEY_LIFETIME_MS);
             }
             case PlaceOrderDecoder.TEMPLATE_ID -> {
                 var place = wrapDecoder(new PlaceOrderDecoder(), frame, offset);
