@@ -10,4 +10,5 @@ State: open.
 
 **Design considered, and not built.** One subscription and one JSON for all keys of an account. A key's revocation must still end exactly its own streams.
 
-**Test.** None, because the symptom is a duration. `UserSubscribersTest` checks the bound on the copies.
+**Test.** `OwnerBudgetTest.decodesAnEventOnceForAllUserDataStreamsOfAnAccount`, an expected failure, counts the subscriptions that deliver each event of an account with four streams. It shows the cause, not the duration.
+`UserSubscribersTest` checks the bound on the copies.

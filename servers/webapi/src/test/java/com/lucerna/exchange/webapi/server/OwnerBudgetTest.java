@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
@@ -48,6 +49,23 @@ class OwnerBudgetTest {
             logIn(connection, 200 + count % MAX_SESSIONS);
         }
         assertThat(countSubscriptions()).isOne();
+    }
+
+    /** The thread that serves everyone's signed calls decodes and formats each event once for each subscription. */
+    @Test
+    @ExpectedFailure(bug = "r6-stress-lead-4-web-streams-delay-cancels", message = "decodings of each account event")
+    void decodesAnEventOnceForAllUserDataStreamsOfAnAccount() throws Exception {
+        List<TestConnection> streams = new ArrayList<>();
+        for (int keyId = 200; keyId < 200 + MAX_SESSIONS; keyId++) {
+            streams.add(openStream(keyId));
+        }
+
+        fixture.runOnShard(fixture.shard::publishToAccountSubscribers);
+
+        for (TestConnection stream : streams) {
+            assertThat(stream.readMessage().path("e").asString()).isEqualTo("ACCOUNT_UPDATE");
+        }
+        assertThat(countSubscriptions()).as("decodings of each account event").isOne();
     }
 
     /** Only the reply to a login has the owner's rate limit. */
