@@ -26,6 +26,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class Ledger {
     /** The rest of the supply is the administrator's. */
     static final long MAX_FAUCET_TOTAL = MAX_TOTAL / 2;
 
-    /** Unsigned fundings above the limit for one owner key end here, so that a few of them cannot close the faucet to traders. */
+    /** Unsigned fundings above the limit for one owner key end here, and the others have a rate limit from here on. */
     static final long MAX_LARGE_FAUCET_TOTAL = MAX_FAUCET_TOTAL / 2;
 
     /** One request funds all accounts of a test population, so this is far above the limit for one owner key. */
@@ -53,6 +54,7 @@ final class Ledger {
     private final FundingTable fundings;
     private final WalletRequests walletRequests;
     private final RegistryGenesis genesis;
+    private final FaucetRateLimiter faucetRateLimiter = new FaucetRateLimiter(SystemNanoClock.INSTANCE);
 
     Ledger(JournaledTables tables, FundingTable fundings, WalletRequests walletRequests, RegistryGenesis genesis) {
         this.tables = tables;
@@ -298,6 +300,9 @@ final class Ledger {
                         RefusalCode.SUPPLY_LIMIT,
                         "the faucet creates no amount=" + amount + " beyond mintedTotal=" + maxTotal
                                 + "; this funding needs the administrator's signature");
+            }
+            if (getMintedTotal() > MAX_LARGE_FAUCET_TOTAL) {
+                faucetRateLimiter.acquireAmount(amount);
             }
         }
     }

@@ -50,7 +50,7 @@ import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The registry itself. Each call is one transaction; it starts no thread, and it reads the clock only during and after an accepted loss. */
+/** The registry itself. Each call is one transaction; it starts no thread, and the time affects only the faucet's rate limit and the calls from an accepted loss on. */
 public final class SqliteRegistry implements Registry, AutoCloseable {
     public static final String DATABASE_FILE_NAME = "registry.db";
 

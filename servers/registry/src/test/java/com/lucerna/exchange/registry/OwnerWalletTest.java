@@ -230,7 +230,6 @@ class OwnerWalletTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ledger-03-faucet-request-exhausts-supply", message = "the next trader's funding")
     void burstOfSmallFundingsLeavesTheFaucetOpen() {
         int burstCount = 500;
         long amount = OwnerFundingRequest.MAX_FAUCET_AMOUNT;
@@ -246,6 +245,55 @@ class OwnerWalletTest {
             assertThat(catchThrowable(() ->
                             faucet.fundOwner(new OwnerFundingRequest(0, OWNER.getVerifyingKey(), MIN_AMOUNT, null))))
                     .as("the next trader's funding")
+                    .isNull();
+        }
+    }
+
+    @Test
+    void rateLimitCountsNoRepetitionAndNoSignedFunding() {
+        long amount = OwnerFundingRequest.MAX_FAUCET_AMOUNT;
+        try (SqliteRegistry faucet = SqliteRegistry.createInMemory(RegistryFixture.GENESIS)) {
+            var grant = new Grant(7, Ledger.MAX_LARGE_FAUCET_TOTAL - amount, 0);
+            faucet.fundAccounts(FundingRequest.createSignedRequest(EXCHANGE_ID, -1, List.of(grant), ADMINISTRATOR_KEY));
+            // The first funding precedes the rate limit.
+            for (int requestId = 1; requestId <= 100; requestId++) {
+                faucet.fundOwner(new OwnerFundingRequest(requestId, OWNER.getVerifyingKey(), amount, null));
+            }
+            var refused = new OwnerFundingRequest(101, OWNER.getVerifyingKey(), amount, null);
+            assertRefused(RefusalCode.SUPPLY_LIMIT, () -> faucet.fundOwner(refused));
+            assertRefused(
+                    RefusalCode.SUPPLY_LIMIT,
+                    () -> faucet.fundAccounts(
+                            FundingRequest.createFaucetRequest(102, List.of(new Grant(7, amount, 0)))));
+
+            assertThat(faucet.fundOwner(new OwnerFundingRequest(100, OWNER.getVerifyingKey(), amount, null))
+                            .balance())
+                    .isEqualTo(100 * amount);
+            assertThat(faucet.fundOwner(refused.withSignature(EXCHANGE_ID, ADMINISTRATOR_KEY))
+                            .balance())
+                    .isEqualTo(101 * amount);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ledger-03-faucet-request-exhausts-supply", message = "the next owner's funding")
+    void burstOfNewKeysLeavesTheFaucetOpenToNewOwners() {
+        int burstCount = 500;
+        int earlierCount = OwnerTable.MAX_FAUCET_OWNER_COUNT - burstCount;
+        var random = new SplittableRandom(3);
+        try (SqliteRegistry faucet = SqliteRegistry.createInMemory(RegistryFixture.GENESIS)) {
+            // Restored owners replace all but the last burstCount requests, which keeps the test short.
+            faucet.addLoggedOwners(createOwnerPage(earlierCount));
+            faucet.acceptLoss(new CreditedDeposits(1, MIN_AMOUNT));
+            for (int requestId = 1; requestId <= burstCount; requestId++) {
+                var request = new OwnerFundingRequest(
+                        requestId, SigningKey.generateKey(random).getVerifyingKey(), MIN_AMOUNT, null);
+                var _ = catchThrowable(() -> faucet.fundOwner(request));
+            }
+
+            assertThat(catchThrowable(() ->
+                            faucet.fundOwner(new OwnerFundingRequest(0, OWNER.getVerifyingKey(), MIN_AMOUNT, null))))
+                    .as("the next owner's funding")
                     .isNull();
         }
     }
@@ -268,19 +316,23 @@ class OwnerWalletTest {
     void aNewOwnerGetsNoAccountOfManyThatNoLogHas() {
         // Each of these deposits has opened the account of another owner.
         int lostCount = 50_001;
-        registry.addLoggedOwners(new DepositLogs.OwnerPage(
-                lostCount,
-                IntStream.range(0, lostCount)
-                        .mapToObj(index -> new DepositLogs.Owner(
-                                ACCOUNT_ID + index,
-                                new VerifyingKey(
-                                        ByteBuffer.allocate(32).putInt(index).array())))
-                        .toList()));
+        registry.addLoggedOwners(createOwnerPage(lostCount));
         registry.acceptLoss(new CreditedDeposits(lostCount, lostCount * MIN_AMOUNT), lostCount);
 
         assertThat(fundOwner(2, STRANGER).accountId())
                 .as("the account of a new owner")
                 .isGreaterThanOrEqualTo(ACCOUNT_ID + lostCount);
+    }
+
+    private static DepositLogs.OwnerPage createOwnerPage(int ownerCount) {
+        return new DepositLogs.OwnerPage(
+                ownerCount,
+                IntStream.range(0, ownerCount)
+                        .mapToObj(index -> new DepositLogs.Owner(
+                                ACCOUNT_ID + index,
+                                new VerifyingKey(
+                                        ByteBuffer.allocate(32).putInt(index).array())))
+                        .toList());
     }
 
     private Wallet fundOwner(long requestId, SigningKey key) {
