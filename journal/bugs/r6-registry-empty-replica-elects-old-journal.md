@@ -13,6 +13,6 @@ Operators with a later receipt would have refused that journal and returned the 
 
 **Rejected.** A new leader could copy from its peers, but a paused peer would then delay every failover.
 
-**Cost.** If the replica that is behind has the only intact Raft log, no leader is elected until its data directory is emptied. A model tester showed that on real processes, without an alarm that names the cause, and found no loss in 21 trials.
+**Cost.** If the replica that is behind has the only intact Raft log, no leader is elected until its data directory is emptied. That is [an open bug](r6-registry-two-lost-logs-elect-no-leader.md).
 
 **Test.** `ReplicatedRegistryTest.emptyDiskThatHasCopiedTheJournalElectsNoReplicaThatIsBehind`.

@@ -232,6 +232,7 @@ public final class StoredRegistry implements AutoCloseable {
                 .or(() -> Optional.ofNullable(leadership)
                         .filter(current -> current.term() == replication.getLeaderTerm())
                         .flatMap(Leadership::findAlarm))
+                .or(replication::findAlarm)
                 .stream()
                 .toList();
     }

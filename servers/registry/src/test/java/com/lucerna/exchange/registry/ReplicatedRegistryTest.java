@@ -12,6 +12,7 @@ import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.FileJournal;
+import com.lucerna.exchange.registry.replication.RaftJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -38,7 +39,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -354,7 +357,79 @@ class ReplicatedRegistryTest {
         checkTransfers();
     }
 
+    @Test
+    void replicasWithoutLogsNameTheOneThatIsBehindUntilItIsEmptied() {
+        startTwoReplicasWithoutLogsAndOneThatIsBehind();
+
+        assertThat(waitForAlarmsOfBothReplicasWithoutLogs())
+                .hasSize(2)
+                .allMatch(alarm ->
+                        alarm.contains("no Raft log") && alarm.contains("stop registry, empty its data directory"));
+        assertThat(cluster.getStored(0).listAlarms()).isEmpty();
+
+        cluster.stopReplicas(0);
+        cluster.wipeDisk(0);
+        cluster.startReplicas(0);
+        checkTransfers();
+        assertThat(listAlarmsOfReplicasWithoutLogs()).noneMatch(alarm -> alarm.contains("no Raft log"));
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-registry-two-lost-logs-elect-no-leader",
+            message = "the leaders among three running replicas")
+    void electsALeaderAfterTwoReplicasHaveLostTheirLogs() {
+        startTwoReplicasWithoutLogsAndOneThatIsBehind();
+
+        var _ = waitForAlarmsOfBothReplicasWithoutLogs();
+
+        assertThat(countLeaders())
+                .as("the leaders among three running replicas")
+                .isOne();
+    }
+
+    /** Also returns once a replica leads. */
+    private List<String> waitForAlarmsOfBothReplicasWithoutLogs() {
+        cluster.waitUntil(
+                "a replica leads, or two have an alarm",
+                () -> countLeaders() > 0 || listAlarmsOfReplicasWithoutLogs().size() == 2);
+        return listAlarmsOfReplicasWithoutLogs();
+    }
+
+    private List<String> listAlarmsOfReplicasWithoutLogs() {
+        return Stream.of(1, 2)
+                .flatMap(id -> cluster.getStored(id).listAlarms().stream())
+                .toList();
+    }
+
+    private long countLeaders() {
+        return IntStream.range(0, 3)
+                .filter(id -> cluster.getStored(id).isLeader())
+                .count();
+    }
+
+    private void startTwoReplicasWithoutLogsAndOneThatIsBehind() {
+        stopReplicasWithTheFirstBehind();
+        for (int id = 1; id <= 2; id++) {
+            IoUtil.delete(
+                    cluster.getDataDirectory(id)
+                            .resolve(RaftJournal.LOG_DIRECTORY_NAME)
+                            .toFile(),
+                    false);
+        }
+
+        IntStream.range(0, 3).forEach(cluster::launchReplica);
+    }
+
     private void startAnEmptyReplicaAndOneThatIsBehind() {
+        stopReplicasWithTheFirstBehind();
+        cluster.wipeDisk(1);
+
+        cluster.launchReplica(0);
+        cluster.launchReplica(1);
+    }
+
+    private void stopReplicasWithTheFirstBehind() {
         startAndFundVault();
         cluster.stopReplicas(0);
         cluster.waitUntil(
@@ -362,10 +437,6 @@ class ReplicatedRegistryTest {
                 () -> cluster.getStored(1).isLeader() || cluster.getStored(2).isLeader());
         transferFunds(cluster.waitForLeader(cluster.getStored(1).isLeader() ? 1 : 2));
         cluster.stopReplicas(1, 2);
-        cluster.wipeDisk(1);
-
-        cluster.launchReplica(0);
-        cluster.launchReplica(1);
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.lucerna.exchange.registry.replication;
 
 import com.lucerna.exchange.checkpoint.CanonicalReader;
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
+import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.JournalEntry;
@@ -12,7 +13,9 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,12 @@ final class JournalStateMachine implements AutoCloseable {
         DIVERGED
     }
 
+    /** Longer than an election or the copy of a journal's first page, so that no ordinary start raises the alarm. */
+    private static final long PEER_LAG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A peer whose journal has had {@code entryCount} entries, fewer than this replica's, since {@code startNs}. */
+    private record PeerLag(int replicaId, long entryCount, long startNs) {}
+
     private final FileJournal journal;
     private final Map<Integer, JsonHttpClient> peersById;
 
@@ -43,6 +52,9 @@ final class JournalStateMachine implements AutoCloseable {
     private boolean hasFailedAppend;
 
     private volatile boolean hasAbandonedEntries;
+
+    /** The reason for which the last {@link #copyCommittedEntries} returned false, or null if it had another. */
+    private volatile @Nullable PeerLag peerLag;
 
     JournalStateMachine(FileJournal journal, Map<Integer, JsonHttpClient> peersById) {
         this.journal = journal;
@@ -145,6 +157,7 @@ final class JournalStateMachine implements AutoCloseable {
     boolean copyCommittedEntries() {
         for (Map.Entry<Integer, JsonHttpClient> peer : peersById.entrySet()) {
             if (peer.getValue().isLeader()) {
+                peerLag = null;
                 return copyJournal(peer.getKey());
             }
         }
@@ -154,16 +167,52 @@ final class JournalStateMachine implements AutoCloseable {
                     "journal=" + journal
                             + " and that of another replica have different histories; remove the one that does not belong to this deployment");
         }
-        return !results.contains(CopyResult.UNAVAILABLE)
-                && peersById.values().stream().allMatch(this::hasSameHead);
-    }
-
-    private boolean hasSameHead(JsonHttpClient peer) {
-        try {
-            return peer.getResource("head", JournalHead.class).equals(journal.getHead());
-        } catch (RegistryException _) {
+        if (results.contains(CopyResult.UNAVAILABLE)) {
+            peerLag = null;
             return false;
         }
+        return compareHeads();
+    }
+
+    /** Returns whether every peer has this journal's head, and updates {@link #peerLag}. */
+    private boolean compareHeads() {
+        try {
+            JournalHead head = journal.getHead();
+            for (Map.Entry<Integer, JsonHttpClient> peer : peersById.entrySet()) {
+                JournalHead peerHead = peer.getValue().getResource("head", JournalHead.class);
+                if (!peerHead.equals(head)) {
+                    peerLag = peerHead.entryCount() < head.entryCount()
+                            ? continueLag(peer.getKey(), peerHead.entryCount())
+                            : null;
+                    return false;
+                }
+            }
+            peerLag = null;
+            return true;
+        } catch (RegistryException _) {
+            peerLag = null;
+            return false;
+        }
+    }
+
+    private PeerLag continueLag(int replicaId, long entryCount) {
+        PeerLag previous = peerLag;
+        return previous != null && previous.replicaId() == replicaId && previous.entryCount() == entryCount
+                ? previous
+                : new PeerLag(replicaId, entryCount, System.nanoTime());
+    }
+
+    /** Returns an alarm while a peer with an older journal keeps this replica from getting a new log. Any thread may call it. */
+    Optional<String> findAlarm() {
+        return Optional.ofNullable(peerLag)
+                .filter(lag -> System.nanoTime() - lag.startNs() > PEER_LAG_TIMEOUT_NS)
+                .map(
+                        lag -> "CRITICAL: this replica has no Raft log, and gets none while no replica leads and "
+                                + RegistryReplicas.getNodeName(lag.replicaId())
+                                + " has an older journal, with entryCount="
+                                + lag.entryCount() + ". If two replicas have this alarm, stop "
+                                + RegistryReplicas.getNodeName(lag.replicaId())
+                                + ", empty its data directory, and start it. Otherwise let the other two replicas reach each other.");
     }
 
     /** Returns whether every other replica answers a route that earlier releases, which cannot apply a snapshot, lack. Any thread may call it. */

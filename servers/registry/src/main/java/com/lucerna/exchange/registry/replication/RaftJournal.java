@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -130,6 +131,11 @@ public final class RaftJournal implements Journal, Replication {
     public boolean isReady() {
         ReplicaAgent running = agent;
         return running != null && running.isReady();
+    }
+
+    @Override
+    public Optional<String> findAlarm() {
+        return machine.findAlarm();
     }
 
     /** The others must not take the first replica's journal for empty while it may still be initialized. */

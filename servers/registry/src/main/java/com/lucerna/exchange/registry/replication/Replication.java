@@ -2,6 +2,7 @@ package com.lucerna.exchange.registry.replication;
 
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The relation of one replica to the others. The defaults are those of a registry with one replica. Thread-safe. */
@@ -52,6 +53,11 @@ public interface Replication {
     /** Reads the manifest file, and returns the version whose revocations the links to the other replicas enforce. */
     default long reloadManifestVersion() {
         return Long.MAX_VALUE;
+    }
+
+    /** Returns an alarm if {@link #joinReplicas} may need the administrator. */
+    default Optional<String> findAlarm() {
+        return Optional.empty();
     }
 
     /** Returns whether this replica votes, knows a leader and has an intact journal. */
