@@ -19,6 +19,9 @@ If a deposit has no request id, because no log has it or it was logged under ear
 **Open.** A lost id that was still in the future at the accepted loss can repeat while the registry's clock is within a day of it. A client with a fast clock has such ids.
 The earlier claim that no rule can prevent this was wrong, as a model review showed: each new signed request could carry the registry's count of losses. That changes the request format and every client, and is not built.
 
+**Why the registry alone cannot fix it.** The docs allow any id before a loss, and promise that the present time works after it. So the lost request with id T and a new one at time T are the same bytes, and the registry's state is the same for both.
+A shorter tolerance for future ids would pass the test, but the repetition would execute once the clock reaches its id. Refusing future ids before any loss would stop every client with a fast clock, and would not cover the deposits of earlier releases.
+
 **Cost.** One small message in the log for each wallet deposit. After such a loss, a program with counters or random ids must change to times.
 
 **Test.** `DepositRecoveryTest.repeatedDepositHasNoEffectAfterTheLossOfEveryReceipt`, and `WithdrawalTest` on real processes. `AcceptedLossTest.repeatsNoDepositThatNoLogHas` and `acceptsOnlyLaterTimesAsRequestIdsOnceDepositsAreGivenUp` cover the rest. `repeatsNoLostDepositOfAClientWithAFastClock` is an expected failure.

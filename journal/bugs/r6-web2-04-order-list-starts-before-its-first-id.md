@@ -14,4 +14,6 @@ State: open if `orderId` is the previous order's id plus 1, and otherwise fixed.
 
 **Considered, and not built.** If each forced fill used up an order id, no order after a liquidation could have the previous order's id plus 1. That changes the ids that parallel windows reserve, and leaves the case of a liquidation in the previous order's millisecond.
 
+Starting at the named order would pass the test, but a client that polled before the liquidation would then never get it. Listing the liquidation after that order only moves the problem to the next id. An extra row is the smaller error.
+
 **Test.** The cases with `orderId=40` of `HistoryCallTest.mergesForcedOrdersIntoEveryPage`. `startsAtAnOrderWhoseIdFollowsThePreviousOrdersId` is expected to fail.
