@@ -2,6 +2,8 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.lucerna.exchange.protocol.Limits;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.NanoClock;
 
@@ -23,6 +25,15 @@ final class GatewayClocks {
         if (wallTimeMs > 0 && NANOSECONDS.toMillis(nowNs - probeTimeNs) <= 2 * MedianClock.TOLERANCE_MS) {
             offsetsMsByGatewayIndex.put(gatewayIndex, wallTimeMs - NANOSECONDS.toMillis(nowNs));
         }
+    }
+
+    /** Removes the clock of each gateway that has none of {@code shardIds}. */
+    void retainGateways(List<Integer> shardIds) {
+        offsetsMsByGatewayIndex
+                .keySet()
+                .retainAll(shardIds.stream()
+                        .map(shardId -> (long) (shardId / Limits.MAX_SHARDS_PER_GATEWAY))
+                        .toList());
     }
 
     /** Returns whether at least two gateways, and most of the known ones, show {@code timeMs} at {@code monotonicMs}. */

@@ -147,6 +147,7 @@ public final class OrderPort extends FrameListener {
             shards.replaceShards(offered.shardIds());
             gateways.setShardCount(offered.shardIds().size());
             witnessSet.clearRemovableGateways();
+            sequencer.getGatewayClocks().retainGateways(offered.shardIds());
             appliedGateways = offered;
         }
     }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.operator.settings.GatewaySet;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
+import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -215,6 +217,35 @@ class SteadyTimeTest {
     @ExpectedFailure(bug = "r6-k14-fast-clock-fires-dead-man-switch", message = "the bids before the deadline")
     void restartWithAFastClockOnAnOperatorAndAGatewayFiresNoTimer() {
         assertFastClockFiresNoTimer(3_600_000);
+    }
+
+    /** Two of four gateways have the right time, which is most of them only after the removal. */
+    @Test
+    void clockOfARemovedGatewayDecidesNoRestart() {
+        var shape = new Shape(3, List.of(1, 1, 1, 1), 1_000, 100_000, 300_000, 16 << 20, 20);
+        Scripts.assertPassesUntraced(shape, simulation -> {
+            simulation.waitUntilHealthy();
+            long orderId = placeGuardedBid(simulation);
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            List<Runnable> restarts =
+                    operators.stream().map(OperatorServer::kill).toList();
+            Stream.of(operators.getFirst(), simulation.gateways.get(2), simulation.gateways.get(3))
+                    .forEach(server -> server.getHost().setClockOffsetMs(3_600_000));
+            simulation.runForMs(3_000);
+            restarts.subList(0, 2).forEach(Runnable::run);
+            simulation.runForMs(3_000);
+
+            var _ = simulation.gateways.get(3).kill();
+            var remainingGateways = GatewaySet.selectGateways(
+                    1, 1, simulation.environment.identity().getConfig().gateways(), List.of(3));
+            operators.forEach(operator -> operator.setGateways(remainingGateways));
+            simulation.runForMs(8_000);
+
+            assertThat(simulation.workload.readBidIds())
+                    .as("the bids before the deadline")
+                    .contains(orderId);
+            restarts.getLast().run();
+        });
     }
 
     private static void assertFastClockFiresNoTimer(long gatewayErrorMs) {
