@@ -231,17 +231,17 @@ final class OperatorReporter {
     }
 
     private void addPruningAlarms(List<String> alarms) {
-        if (consensus.restorer.isAwaitingLog() && consensus.logSpace.isExhausted()) {
+        // An operator that recovers or is partitioned misses the archives' progress. A retired one, or one with a full
+        // log, may have no leader, but the statuses of its peers carry that progress too.
+        boolean isInformed = raft.hasLiveLeader()
+                || replica.getControlEntries().isRetired()
+                || (consensus.logSpace.isExhausted() && consensus.peerMajority.hasReportsOfMajority(clock.nanoTime()));
+        if (isInformed && consensus.restorer.isAwaitingLog() && consensus.logSpace.isExhausted()) {
             alarms.add(
                     "The full log has entries that no archive has, so no snapshot replaces it. Start the archive. Only if its disk is lost for good, run '"
                             + ArchivePin.DECLARATION_COMMAND + "'.");
         }
-        // An operator that recovers or is partitioned misses the archives' progress. A retired one, or one with a full
-        // log, may have no leader.
-        boolean reportsArchives = raft.isRecovered()
-                && (raft.hasLiveLeader()
-                        || replica.getControlEntries().isRetired()
-                        || consensus.logSpace.isExhausted());
+        boolean reportsArchives = raft.isRecovered() && isInformed;
         if (reportsArchives) {
             consensus
                     .standbys

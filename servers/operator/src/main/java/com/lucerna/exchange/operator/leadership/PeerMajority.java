@@ -73,6 +73,15 @@ public final class PeerMajority {
         return memberCount >= majorityCount;
     }
 
+    /** Returns whether this operator is a majority with the peers that have reported recently, serving or not. */
+    public boolean hasReportsOfMajority(long nowNs) {
+        int memberCount = 1;
+        for (int id = 0; id < reportTimesNs.length; id++) {
+            memberCount += (reportedMask & (1 << id)) != 0 && nowNs - reportTimesNs[id] <= MAX_REPORT_AGE_NS ? 1 : 0;
+        }
+        return memberCount >= majorityCount;
+    }
+
     private int getServingMask(long maxReportAgeNs, long nowNs) {
         int servingMask = 0;
         for (int id = 0; id < unusableMasks.length; id++) {

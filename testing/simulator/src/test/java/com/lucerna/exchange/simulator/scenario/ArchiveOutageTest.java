@@ -193,9 +193,6 @@ class ArchiveOutageTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-ops3-lead-exhausted-operator-blames-archives",
-            message = "the alarms of the partitioned operator")
     void partitionedOperatorWithAnExhaustedLogAdvisesNoDeclaration() {
         Scripts.assertPassesUntraced(Scripts.createShape(500, 1 << 20), simulation -> {
             simulation.waitUntilHealthy();
@@ -219,6 +216,66 @@ class ArchiveOutageTest {
                     .noneMatch(alarm -> alarm.contains(ArchivePin.DECLARATION_COMMAND));
             heal.run();
             repair.run();
+        });
+    }
+
+    /** The stalled log disks prevent an election. */
+    @Test
+    void leaderlessMajorityWithExhaustedLogsAdvisesTheDeclaration() {
+        Scripts.assertPassesUntraced(Scripts.createShape(500, 1 << 20), simulation -> {
+            simulation.waitUntilHealthy();
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            operators.forEach(OperatorServer::expectArchive);
+            simulation.runForMs(1_500);
+            Runnable repair = Scripts.injectOnAll(simulation, operator -> operator.limitLogSpace(0));
+            Runnable repairDisks = Scripts.injectOnAll(simulation, operator -> operator.slowDisks(3_600_000, 0));
+            Runnable restart = Scripts.getLeader(simulation).kill();
+
+            simulation.runForMs(17_000);
+
+            assertThat(simulation.getActiveCluster().listReports())
+                    .hasSize(2)
+                    .allMatch(report -> report.log().leaderId() < 0)
+                    .allMatch(report ->
+                            report.alarms().stream().anyMatch(alarm -> alarm.contains(ArchivePin.DECLARATION_COMMAND)));
+            repairDisks.run();
+            restart.run();
+            repair.run();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-ops3-lead-exhausted-operator-blames-archives",
+            message = "the alarms of the partitioned operator")
+    void partitionedRetiredOperatorAdvisesNoDeclaration() {
+        Scripts.assertPassesUntraced(Scripts.createShape(500, 16 << 20), simulation -> {
+            simulation.waitUntilHealthy();
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            List<OperatorServer> operators = upgrade.blue.getOperators();
+            upgrade.announce();
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            operators.forEach(OperatorServer::expectArchive);
+            simulation.runForMs(500);
+            OperatorServer partitioned = operators.getFirst();
+            Runnable heal = simulation.injector.partitionHosts(
+                    List.of(partitioned.getHost()),
+                    simulation.listServerHosts().stream()
+                            .filter(host -> !host.equals(partitioned.getHost()))
+                            .toList());
+
+            operators.getLast().reportArchivedLog();
+            simulation.runForMs(17_000);
+
+            assertThat(operators.get(1).createReport().alarms())
+                    .as("the alarms of a connected operator")
+                    .noneMatch(alarm -> alarm.contains(ArchivePin.DECLARATION_COMMAND));
+            assertThat(partitioned.createReport().alarms())
+                    .as("the alarms of the partitioned operator")
+                    .noneMatch(alarm -> alarm.contains(ArchivePin.DECLARATION_COMMAND));
+            heal.run();
+            upgrade.finish(true);
         });
     }
 
