@@ -1,6 +1,6 @@
 # engine-01-unchecked-replay-tail: The check of a replay omits the last released outputs
 
-State: fixed. [r6-k17](r6-k17-unchecked-replay-tail.md) closed the remaining case, under rules version 6. The rest of this file describes the state before that.
+State: fixed. [r6-k17](r6-k17-unchecked-replay-tail.md) closed the remaining case under rules version 6, except during an election. The rest of this file describes the state before that.
 
 It remains from the fix of [engine-01](engine-01-cache-outlives-clock-step.md), whose author found it by reading the code.
 

@@ -25,3 +25,4 @@ In the second case the election took 0.4 s, and acknowledgments resumed about 1 
 **Cost.** On busy CPUs, a pause of all gateways can sooner cause a needless transfer.
 
 **Tests.** `DegradedHostTest.leaderWithoutGatewaysDoesNotWaitForItsPeersDelays` and `LeaderPlacementTest`.
+`DegradedHostTest.leaderWithoutGatewaysCausesAGapOfAtMost500MsOnBusyCpus` is an expected failure, with a gap of 612 ms. It does not reproduce the unexplained second.

@@ -10,4 +10,5 @@ State: open.
 
 **Possible fix, not tried.** Refill the replay only when the connection's queue is almost empty, and read ahead while a request awaits its result.
 
-**Test.** None. The SDK's fixture has no socket buffers.
+**Test.** `FeedTest.resultWaitsAtMostOneSecondBehindAnAccountReplayOnASlowLink` is an expected failure. With the default settings and a link of 8 Mbit/s, the gateway queues 4.9 MB of a replay ahead of a result.
+The busy listener has no test of its own. Whether the SDK reads ahead depends on the bytes that the kernel yields in each poll, which its fixture would have to assume.

@@ -1,6 +1,6 @@
 # r6-k17: a replay that differs in the last 20 ms is served while the releasing gateway is down
 
-State: fixed.
+State: open. It is fixed except for a crash within one sync of an election.
 
 **Found by** a model that read the fix of [engine-01](engine-01-unchecked-replay-tail.md). The simulator showed it with an injected difference.
 
@@ -25,3 +25,5 @@ Operators of 9953d830 cannot read such a log, but they cannot run rules version 
 
 **Tests.** `SlowSnapshotDiskTest.noOperatorAcceptsADifferentReplayWhileTheGatewaysAreDown` was an expected failure. It now passes, and starts the gateways again before the run's final checks.
 `noOperatorAcceptsADifferentReplayAfterAPowerLossWhileTheGatewaysAreDown` is new. The audit's planted bug `release-before-commit` now bypasses this wait too.
+`noOperatorAcceptsADifferentReplayAfterAPowerLossDuringAnElection` is an expected failure for what remains. With syncs of 0.3 ms, a power loss from 0.3 to 0.7 ms after the election showed it, and one at 0.2 or 0.8 ms did not.
+`noOperatorAcceptsADifferentReplayAfterAPowerLossShortlyAfterAnElection` passes.

@@ -11,3 +11,5 @@ State: open.
 **Possible fix.** Pace the logins. There was no time to attempt it.
 
 **Test.** None that is deterministic. It needs the CPU time of tens of thousands of real handshakes, which `storm.toml` measures.
+The simulator has no TLS, and its work takes no time. A test there would fail only through a CPU wait that it injects itself, and pacing the logins would not make it pass.
+A test that counts admitted handshakes would assert one untried fix, not the promise.

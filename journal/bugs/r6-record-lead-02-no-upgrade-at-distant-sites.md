@@ -14,3 +14,4 @@ The estimate of a distance excludes queues, and so follows a longer route on an 
 
 **Test.** `DistantSitesTest.upgradeCommitsBetweenDistantSites`. It waits for that estimate, and also checks the gap and that nothing is refused.
 That wait had loosened the original test, which is back as `upgradeCommitsJustAfterTheDistanceRises`. It passes now, and `upgradePausesAtMostOneSecondBetweenVeryDistantSites` is an expected failure.
+So is `upgradeCommitsJustAfterTheRoundTripRisesTo200Ms`, whose handoff aborts. The fixed limit of an earlier release has no test, because the simulator runs only this release's operators.

@@ -2,8 +2,10 @@ package com.lucerna.exchange.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -236,6 +238,33 @@ class FeedTest {
         slowFrames.addAll(slow.takeReceived());
         assertThat(slowFrames).isEqualTo(expected);
         assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isOne();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-cluster4-02-short-account-replay-delays-results", message = "the delay of the result")
+    void resultWaitsAtMostOneSecondBehindAnAccountReplayOnASlowLink() {
+        int linkBytesPerMs = 1_000;
+        ShardFixture shard = ShardFixture.createStarted(GatewaySettings.DEFAULTS);
+        shard.accountId = TestFeedPort.MARKET_ID;
+        shard.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
+        shard.publishThrough(127_000);
+        TestClient client = shard.logIn(1, 0);
+        client.link.countsFlushedBytesAsUnread = true;
+        client.subscribe(FeedKind.ACCOUNT, 1);
+        for (int elapsedMs = 0; elapsedMs < 200; elapsedMs++) {
+            shard.advance(1);
+            client.link.unreadBytes = Math.max(0, client.link.unreadBytes - linkBytesPerMs);
+        }
+        assertThat(client.takeReceived()).startsWith("ACCOUNT ACTIVE 1", "event 1");
+
+        long precedingBytes = client.link.getQueuedBytes();
+        client.sendRequests(1, TestMessages.CANCEL);
+        shard.leader.sendResults(client, 1);
+
+        assertThat(client.takeReceived()).contains("result 1");
+        assertThat(precedingBytes / linkBytesPerMs)
+                .as("the delay of the result in ms")
+                .isLessThanOrEqualTo(1_000);
     }
 
     @Test

@@ -25,6 +25,7 @@ final class MemoryNetwork implements Network {
         final ArrayDeque<DirectBuffer> flushedFrames = new ArrayDeque<>();
         PeerIdentity peer = PeerIdentity.ANONYMOUS;
         long unreadBytes;
+        boolean countsFlushedBytesAsUnread;
         int flushCount;
         boolean isReset;
         private final LinkListener listener;
@@ -65,6 +66,9 @@ final class MemoryNetwork implements Network {
         @Override
         public void flush() {
             flushCount += unflushedFrames.isEmpty() ? 0 : 1;
+            if (countsFlushedBytesAsUnread) {
+                unreadBytes = getQueuedBytes();
+            }
             if (farEnd == null) {
                 flushedFrames.addAll(unflushedFrames);
             } else {

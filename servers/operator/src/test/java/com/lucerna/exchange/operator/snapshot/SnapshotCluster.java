@@ -40,6 +40,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,6 +60,7 @@ final class SnapshotCluster implements AutoCloseable {
     final List<Node> nodes = new ArrayList<>();
     boolean isRegistryUp = true;
     boolean isLogSpaceLow = true;
+    Executor registryExecutor = Runnable::run;
 
     /** Gets the method's name before each call that reaches the registry. */
     Consumer<String> registryCallListener = _ -> {};
@@ -97,7 +99,7 @@ final class SnapshotCluster implements AutoCloseable {
                             SETTINGS.ioBlockKib()),
                     new MemberKey(id, createKey(generation, id)),
                     network,
-                    new RegistryAccess(createRegistryClient(), Runnable::run, () -> false),
+                    new RegistryAccess(createRegistryClient(), task -> registryExecutor.execute(task), () -> false),
                     new SnapshotCallbacks(_ -> restorer = new SyntheticState.Restorer(), () -> isLogSpaceLow, () -> {}),
                     SETTINGS,
                     () -> nowNs,

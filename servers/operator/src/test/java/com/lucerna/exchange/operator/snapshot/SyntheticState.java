@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -19,6 +20,8 @@ final class SyntheticState implements FrozenState {
     static final int CHUNK_COUNT = 60;
     static final int ACCOUNT_ID = 7;
     static final long DEPOSITED_TOTAL = 1000;
+
+    Supplier<List<byte[]>> equityPagesSupplier = List::of;
 
     private final SplittableRandom random;
     private StateAudit audit;
@@ -71,6 +74,11 @@ final class SyntheticState implements FrozenState {
     @Override
     public List<StateAudit.WithdrawalTotal> drainWithdrawalTotals() {
         return chunkIndex == 1 ? withdrawalTotals : List.of();
+    }
+
+    @Override
+    public List<byte[]> getEquityPages() {
+        return equityPagesSupplier.get();
     }
 
     @Override

@@ -70,9 +70,22 @@ class DegradedHostTest {
         });
     }
 
-    /** Such waits give the service delays of 35 to 55 ms that operators have while their code is being compiled. */
     @Test
     void leaderWithoutGatewaysDoesNotWaitForItsPeersDelays() {
+        LongSummaryStatistics gapsMs = measureGapsOfLeaderWithoutGateways();
+        assertThat(gapsMs.getAverage()).as("the mean gap of %s", gapsMs).isLessThan(580);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-audit-01-slow-transfer-with-four-clusters", message = "the longest gap on busy CPUs")
+    void leaderWithoutGatewaysCausesAGapOfAtMost500MsOnBusyCpus() {
+        assertThat(measureGapsOfLeaderWithoutGateways().getMax())
+                .as("the longest gap on busy CPUs")
+                .isLessThanOrEqualTo(500);
+    }
+
+    /** Its CPU waits give the service delays of 35 to 55 ms that operators have while their code is being compiled. */
+    private static LongSummaryStatistics measureGapsOfLeaderWithoutGateways() {
         var gapsMs = new LongSummaryStatistics();
         var shape = new Shape(5, List.of(2, 2), 2_000, 100_000, 300_000, 16 << 20, 20);
         for (long seed = 1; seed <= 10; seed++) {
@@ -93,7 +106,7 @@ class DegradedHostTest {
                     });
             assertThat(result.violations()).isEmpty();
         }
-        assertThat(gapsMs.getAverage()).as("the mean gap of %s", gapsMs).isLessThan(580);
+        return gapsMs;
     }
 
     @Test

@@ -7,13 +7,17 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +96,56 @@ class SlowSnapshotDiskTest {
         assertDifferentReplayIsNotServed(OperatorServer::cutPower, GatewayServer::cutPower);
     }
 
+    @Test
+    @ExpectedFailure(bug = "r6-k17-unchecked-replay-tail", message = "the verified position of a replay that differs")
+    void noOperatorAcceptsADifferentReplayAfterAPowerLossDuringAnElection() {
+        assertDifferentReplayIsNotServedAfterElection(0);
+    }
+
+    @Test
+    void noOperatorAcceptsADifferentReplayAfterAPowerLossShortlyAfterAnElection() {
+        assertDifferentReplayIsNotServedAfterElection(10);
+    }
+
+    /** All operators lose power {@code delayMs} after the next leader's first entry has committed. */
+    private static void assertDifferentReplayIsNotServedAfterElection(long delayMs) {
+        assertPassesUntraced(createShape(3_000, 16 << 20), simulation -> {
+            waitForCheckpoint(simulation);
+            Runnable repairDisks = injectOnAll(simulation, operator -> operator.slowDisks(0, 3_600_000));
+            simulation.runForMs(100);
+            OperatorServer leader = getLeader(simulation);
+            List<OperatorServer> followers = listFollowers(simulation);
+
+            // A follower gets the order, but only the leader has the annotation with its hash.
+            long lastIndex = leader.createReport().log().lastIndex();
+            simulation.workload.sendOrders(0, new OrderRequest().setLimit(1, Side.BUY, 9_900, 1), 1);
+            runUntilAnyReportMatches(
+                    simulation, followers, report -> report.log().lastIndex() > lastIndex);
+            List<Runnable> unblockRoutes = followers.stream()
+                    .map(follower -> simulation.environment.fabric().blockRoute(leader.getHost(), follower.getHost()))
+                    .toList();
+            simulation.runForMs(10);
+            assertThat(simulation.workload.getSession(0).getPendingCount())
+                    .as("the requests without a result")
+                    .isZero();
+            OperatorReport released = leader.createReport();
+            List<Runnable> repairGateways =
+                    simulation.gateways.stream().map(GatewayServer::kill).toList();
+            runUntilAnyReportMatches(
+                    simulation,
+                    followers,
+                    report -> report.term() > released.term()
+                            && report.log().commitIndex() > released.log().commitIndex());
+            simulation.runForMs(delayMs);
+            Runnable restart = injectOnAll(simulation, OperatorServer::cutPower);
+            unblockRoutes.forEach(Runnable::run);
+            repairDisks.run();
+
+            assertDivergentRestartIsDetected(simulation, restart, released.verifiedPosition());
+            repairGateways.forEach(Runnable::run);
+        });
+    }
+
     private static void assertDifferentReplayIsNotServed(Function<GatewayServer, Runnable> gatewayFault) {
         assertDifferentReplayIsNotServed(OperatorServer::kill, gatewayFault);
     }
@@ -99,11 +153,7 @@ class SlowSnapshotDiskTest {
     private static void assertDifferentReplayIsNotServed(
             Function<OperatorServer, Runnable> operatorFault, Function<GatewayServer, Runnable> gatewayFault) {
         assertPassesUntraced(createShape(3_000, 16 << 20), simulation -> {
-            simulation.waitUntil(
-                    "a checkpoint",
-                    () -> simulation
-                            .getActiveCluster()
-                            .matchesAllReports(report -> report.snapshots().certifiedEpoch() > 0));
+            waitForCheckpoint(simulation);
             Runnable repairDisks = injectOnAll(simulation, operator -> operator.slowDisks(0, 3_600_000));
             simulation.runForMs(100);
             simulation.workload.placeRestingOrders(3);
@@ -113,19 +163,46 @@ class SlowSnapshotDiskTest {
             List<Runnable> repairGateways =
                     simulation.gateways.stream().map(gatewayFault).toList();
             repairDisks.run();
-            Runnable repairEngines = injectOnAll(simulation, OperatorServer::divergeRepeatedly);
-            restart.run();
 
-            simulation.runForMs(3_000);
-
-            assertThat(simulation.getActiveCluster().listReports().map(OperatorReport::verifiedPosition))
-                    .as("the verified position of a replay that differs from releasedPosition=%d", releasedPosition)
-                    .allMatch(position -> position < releasedPosition);
-            assertThat(simulation.getActiveCluster().listReports())
-                    .allMatch(report -> report.alarms().stream().anyMatch(alarm -> alarm.contains("released outputs")));
-            repairEngines.run();
-            injectOnAll(simulation, OperatorServer::kill).run();
+            assertDivergentRestartIsDetected(simulation, restart, releasedPosition);
             repairGateways.forEach(Runnable::run);
         });
+    }
+
+    /** Stops at the first scheduler event after which a report meets {@code condition}. */
+    private static void runUntilAnyReportMatches(
+            Simulation simulation, List<OperatorServer> operators, Predicate<OperatorReport> condition) {
+        assertThat(simulation
+                        .environment
+                        .scheduler()
+                        .runUntil(
+                                () -> operators.stream().anyMatch(operator -> operator.matchesReport(condition)),
+                                5_000))
+                .as("whether a report matched within 5 s")
+                .isTrue();
+    }
+
+    private static void waitForCheckpoint(Simulation simulation) {
+        simulation.waitUntil(
+                "a checkpoint",
+                () -> simulation
+                        .getActiveCluster()
+                        .matchesAllReports(report -> report.snapshots().certifiedEpoch() > 0));
+    }
+
+    private static void assertDivergentRestartIsDetected(
+            Simulation simulation, Runnable restart, long releasedPosition) {
+        Runnable repairEngines = injectOnAll(simulation, OperatorServer::divergeRepeatedly);
+        restart.run();
+
+        simulation.runForMs(3_000);
+
+        assertThat(simulation.getActiveCluster().listReports().map(OperatorReport::verifiedPosition))
+                .as("the verified position of a replay that differs from releasedPosition=%d", releasedPosition)
+                .allMatch(position -> position < releasedPosition);
+        assertThat(simulation.getActiveCluster().listReports())
+                .allMatch(report -> report.alarms().stream().anyMatch(alarm -> alarm.contains("released outputs")));
+        repairEngines.run();
+        injectOnAll(simulation, OperatorServer::kill).run();
     }
 }
