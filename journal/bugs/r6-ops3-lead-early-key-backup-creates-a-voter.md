@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The only record that an operator is new was a file in `keys/`, and silence of its peers counted as confirmation.
 
-**Fix.** `host keygen` writes a second marker outside `keys/`, and a first log needs both. The first stays, because the installer of an earlier release needs it when going back. A copy of the whole directory or disk from before the installation has both: like any disk that is put back to an earlier state, the host cannot detect it.
+**Fix.** `host keygen` writes a second marker outside `keys/`, and a first log needs both. The first stays, because the installer of an earlier release needs it when going back. A copy of the whole directory has both, which is [a bug of its own](r6-ops3-lead-copied-directory-creates-a-voter.md).
 
 **Cost.** Keys that were generated elsewhere, or by an earlier release, get no first log. `host install` says so, and names the step for a cluster that has never run.
 

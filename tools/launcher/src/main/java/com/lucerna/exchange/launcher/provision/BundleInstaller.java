@@ -188,7 +188,7 @@ public final class BundleInstaller {
     }
 
     /**
-     * Restored keys get no first log, nor do those of a cluster that has held an election. The operator then starts like one that lost its
+     * Restored or copied keys get no first log, nor do those of a cluster that has held an election. The operator then starts like one that lost its
      * disk, and catches up first.
      */
     private void createFirstLogOnce(Deployment deployment) {
@@ -196,7 +196,8 @@ public final class BundleInstaller {
         String[] dataFiles =
                 deployment.getDataDirectory(node.getName()).toFile().list();
         if (Files.exists(keys.getNewOperatorMarker()) && !hasClusterStarted(deployment)) {
-            if (!Files.exists(originMarker)) {
+            if (!HostKeys.hasValidOriginMarker(directory, node)) {
+                DurableFiles.deleteFile(originMarker);
                 return;
             }
             if (dataFiles == null || dataFiles.length == 0) {
@@ -222,6 +223,6 @@ public final class BundleInstaller {
                 + " starts like an operator that lost its disk, because its keys are restored, copied or from an earlier release."
                 + " Only if its cluster has never run: stop it, empty "
                 + Deployment.load(directory).getDataDirectory(node.getName()) + ", create the file "
-                + HostKeys.getOriginMarker(directory, node) + ", and repeat this command.");
+                + HostKeys.getOriginMarker(directory, node) + " with 'touch', and repeat this command.");
     }
 }

@@ -8,10 +8,11 @@ import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
 
 /** Generates a server's private keys on its own host. */
 public final class HostKeys {
@@ -40,20 +41,41 @@ public final class HostKeys {
 
     /**
      * Returns the counterpart of {@link KeyDirectory#getNewOperatorMarker} outside {@code keys/}. A backup of the keys restores only that
-     * one, so this one proves that the signing key was generated in this directory and has never voted.
+     * one. It holds the inode and creation time of its counterpart, which no copy of the directory keeps.
      */
     static Path getOriginMarker(Path deploymentDirectory, Node node) {
         return deploymentDirectory.resolve(node.getName() + ".log-not-created");
     }
 
+    /** Returns whether the signing key was generated in this directory, or a blank origin marker declares that it has never voted. */
+    static boolean hasValidOriginMarker(Path deploymentDirectory, Node node) {
+        Path keyMarker = KeyDirectory.resolveDirectory(deploymentDirectory, node.getName())
+                .getNewOperatorMarker();
+        return DurableFiles.readStateText(getOriginMarker(deploymentDirectory, node))
+                .filter(text -> text.isBlank() || text.equals(readFileIdentity(keyMarker)))
+                .isPresent();
+    }
+
+    /** Omits the device number, which a reboot can change, and the change time, which the installer's chown does. */
+    private static String readFileIdentity(Path file) {
+        try {
+            return "inode=" + Files.getAttribute(file, "unix:ino") + " creation_time="
+                    + Files.getAttribute(file, "creationTime") + "\n";
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the attributes of " + file, exception);
+        }
+    }
+
     private static String prepareSigningKey(Path deploymentDirectory, Node node, KeyDirectory keys) {
         if (!Files.exists(keys.getSigningKeyFile())) {
-            for (Path marker : List.of(keys.getNewOperatorMarker(), getOriginMarker(deploymentDirectory, node))) {
-                DurableFiles.replaceFile(
-                        marker,
-                        "'lucerna host install' creates this operator's first log.\n",
-                        DurableFiles.Access.PUBLIC);
-            }
+            DurableFiles.replaceFile(
+                    keys.getNewOperatorMarker(),
+                    "'lucerna host install' creates this operator's first log.\n",
+                    DurableFiles.Access.PUBLIC);
+            DurableFiles.replaceFile(
+                    getOriginMarker(deploymentDirectory, node),
+                    readFileIdentity(keys.getNewOperatorMarker()),
+                    DurableFiles.Access.PUBLIC);
             SecretFiles.writeSecret(
                     keys.getSigningKeyFile(),
                     SigningKey.generateKey(new SecureRandom()).getSeed());

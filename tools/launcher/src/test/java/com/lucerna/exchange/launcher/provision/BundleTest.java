@@ -19,7 +19,6 @@ import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -483,16 +482,11 @@ class BundleTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-ops3-lead-copied-directory-creates-a-voter", message = "the log in the copied directory")
     void copyOfADirectoryFromBeforeTheFirstInstallationCreatesNoVoter() throws IOException {
         String name = "operator-1-0";
         Path host = directory.resolve(name);
         Path copy = directory.resolve("copy");
-        try (Stream<Path> files = Files.walk(host)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, copy.resolve(host.relativize(file)), COPY_ATTRIBUTES);
-            }
-        }
+        copyDirectory(host, copy);
         installBundle(name);
         assertThat(loadHost(name).getDataDirectory(name)).isNotEmptyDirectory();
 
@@ -501,6 +495,46 @@ class BundleTest {
         assertThat(Deployment.load(copy).getDataDirectory(name))
                 .as("the log in the copied directory")
                 .doesNotExist();
+    }
+
+    @Test
+    void directoryRestoredAtItsOwnPathNeedsTheStepsOfTheWarning() throws IOException {
+        String name = "operator-1-0";
+        Path host = directory.resolve(name);
+        Path backup = directory.resolve("backup");
+        copyDirectory(host, backup);
+        installBundle(name);
+        IoUtil.delete(host.toFile(), false);
+        Files.move(backup, host);
+
+        var installer = new BundleInstaller(host, readBundle(name));
+        installer.installServer(null);
+        installer.installServer(null);
+
+        Path dataDirectory = loadHost(name).getDataDirectory(name);
+        assertThat(dataDirectory).doesNotExist();
+        Path originMarker = HostKeys.getOriginMarker(host, Node.parseName(name));
+        assertThat(installer.findWarning().orElseThrow()).contains("create the file " + originMarker);
+        Files.createFile(originMarker);
+        installer.installServer(null);
+        assertThat(dataDirectory).isNotEmptyDirectory();
+    }
+
+    /** The installation of another server on the same host sets the owner of every file. */
+    @Test
+    void renamedDirectoryWithChangedMetadataGetsItsFirstLog() throws IOException {
+        String name = "operator-1-0";
+        Path host = Files.move(directory.resolve(name), directory.resolve("renamed"));
+        try (Stream<Path> files = Files.walk(host)) {
+            for (Path file : files.toList()) {
+                Files.setOwner(file, Files.getOwner(file));
+            }
+        }
+        HostKeys.generateKeys(host, Node.parseName(name));
+
+        new BundleInstaller(host, readBundle(name)).installServer(null);
+
+        assertThat(Deployment.load(host).getDataDirectory(name)).isNotEmptyDirectory();
     }
 
     @Test
@@ -696,6 +730,14 @@ class BundleTest {
         assertThat(PinnedKeys.fromDeployment(loadHost("gateway-0")).findKey("registry-0-1"))
                 .isEqualTo(PinnedKeys.fromDeployment(administrator).findKey("registry-0-1"));
         assertThat(installBundle("gateway-0")).isEqualTo(fingerprint);
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> files = Files.walk(source)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, target.resolve(source.relativize(file)), COPY_ATTRIBUTES);
+            }
+        }
     }
 
     private void generateKeys(String hostName, String nodeName) {
