@@ -1,6 +1,6 @@
 # `remove-archive` can remove the only archive with saved fills or with the snapshot after a hole
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, by reading.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** The command compares only the logs in the reports.
 
-**Possible fix, not tried.** Report both in the status, and refuse if the report lacks them or no remaining archive has them.
+**Fix.** The archive that has the log must also have a snapshot that is no later than the removed archive's first, at the start of its log and after each hole. The reports name epochs, so the command reads their positions from the registry.
+Each `fill-history*` file of a local archive needs an equal one in a running local archive. The command cannot see the files of another host. There it refuses if 0.1.0 created the exchange and no remaining archive has the whole log.
 
-**Test.** `LayoutCheckTest.archiveRemovalKeepsTheOnlyCopyOfSavedFills`, expected to fail. Its stubs give today's reports, so a fix must also refuse those. The snapshot has no test.
+**Cost.** With a hole and different snapshots, the command needs the registry. On separate hosts, an exchange of 0.1.0 needs `--accept-loss` even after its files were copied; the refusal says that the log has passed the check. A report of those files in the archive's status would avoid that.
+
+**Test.** `LayoutCheckTest.archiveRemovalKeepsTheOnlyCopyOfSavedFills` and the four tests after it, and `RemoveArchiveCommandTest.needsOnlyTheFirstSnapshotAfterAHole`.

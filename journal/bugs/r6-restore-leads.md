@@ -16,7 +16,4 @@ Model testers read them from the code or saw them once. "By reading" means that 
 | The registry of b9a7f895 blocks its restart until it notices its stopped mirror | By reading: the restart check [now allows](r6-ops2-02-installer-never-restarts-single-registry.md) a registry whose release has no replicas, ready or not |
 | `doctor` fails the link of an archive of 9953d830 after a restore under rules version 6 | Not examined. That release [cannot read](../../docs/compatibility.md#going-back) such a `history.toml`, and `restore` now says that every server needs this release |
 
-These are neither fixed nor refuted:
-
-- After the loss of two sites with their addresses, no procedure applies: `move-node` needs a majority, and `restore` needs the registry. By reading.
-- `remove-archive` compares only logs, so it accepts the removal of the only archive with `fill-history*`, or with the snapshot after a hole. The files stay on that archive's disk. By reading.
+Two further leads were true: [two lost sites](r6-restore-lead-two-lost-sites.md), and [the removal of an archive](r6-restore-lead-removal-ignores-saved-fills.md).

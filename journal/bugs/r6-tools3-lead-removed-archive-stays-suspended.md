@@ -1,6 +1,6 @@
 # An archive that is removed during its move stays suspended
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `RemoveArchiveCommand` leaves the name in `suspended_nodes`.
 
-**Possible fix, not tried.** Remove the name in the same version of the manifest.
+**Fix.** The same version of the manifest removes the name. `cluster status` reports only servers that the deployment still has, which covers a retired operator.
 
-**Test.** `LayoutCheckTest.archiveRemovalEndsThePendingMoveOfThatArchive`, expected to fail.
+**Cost.** None.
+
+**Test.** `LayoutCheckTest.archiveRemovalEndsThePendingMoveOfThatArchive`. The line of `cluster status` has none.

@@ -48,7 +48,12 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ClusterCommand implements Subcommand {
     private static void printPendingChanges(LocalCluster cluster) {
         Deployment deployment = cluster.getDeployment();
-        for (String name : deployment.loadManifest().suspendedNodes()) {
+        List<String> suspendedNames = deployment.loadManifest().suspendedNodes();
+        // The manifest keeps the name of an operator that was retired during its move.
+        for (String name : cluster.listNodes().stream()
+                .map(Node::getName)
+                .filter(suspendedNames::contains)
+                .toList()) {
             System.out.println(
                     "Pending: " + name
                             + " is suspended until its 'lucerna cluster' command has ended, and this directory has the result.");

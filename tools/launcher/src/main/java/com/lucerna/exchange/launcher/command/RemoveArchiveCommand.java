@@ -3,6 +3,7 @@ package com.lucerna.exchange.launcher.command;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.NodeCertificates;
@@ -15,12 +16,22 @@ import com.lucerna.exchange.launcher.provision.NodeFiles;
 import com.lucerna.exchange.launcher.provision.PendingChanges;
 import com.lucerna.exchange.launcher.provision.PendingChanges.Action;
 import com.lucerna.exchange.launcher.provision.ProvisioningLock;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RegistryException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,7 +94,10 @@ final class RemoveArchiveCommand implements Runnable {
                 && removedArchives.stream()
                         .anyMatch(archive -> NodeCertificates.isRevoked(deployment, archive.getName()));
         if (archives.size() > removedArchives.size() && !isLossAccepted && !isChecked) {
-            checkHistoryIsCopied(removedArchives, readCurrentArchives(cluster, removedArchives));
+            Map<Node, JsonNode> statuses = readCurrentArchives(cluster, removedArchives);
+            checkHistoryIsCopied(removedArchives, statuses, epoch -> readCheckpointPosition(deployment, epoch));
+            statuses.keySet().removeAll(removedArchives);
+            removedArchives.forEach(archive -> checkFillsAreCopied(cluster, archive, statuses));
         }
     }
 
@@ -124,8 +138,10 @@ final class RemoveArchiveCommand implements Runnable {
         Deployment deployment = cluster.getDeployment();
         removedArchives.forEach(archive -> NodeFiles.revokeCertificate(deployment, archive.getName()));
         cluster.stopNodes(removedArchives);
-        deployment.updateManifest(
-                draft -> draft.archives.removeIf(entry -> removedArchives.contains(Node.ofArchive(entry.id()))));
+        deployment.updateManifest(draft -> {
+            draft.archives.removeIf(entry -> removedArchives.contains(Node.ofArchive(entry.id())));
+            removedArchives.forEach(archive -> draft.suspendedNodes.remove(archive.getName()));
+        });
         Bundle.deleteBundles(deployment, removedArchives);
         ScrapeTargets.writeFile(deployment);
         boolean hasRemainingArchive = !deployment.listArchiveIds().isEmpty();
@@ -143,13 +159,16 @@ final class RemoveArchiveCommand implements Runnable {
     }
 
     /** An archive that does not answer may hold the whole history. */
-    static void checkHistoryIsCopied(List<Node> removedArchives, Map<Node, JsonNode> statuses) {
+    static void checkHistoryIsCopied(
+            List<Node> removedArchives, Map<Node, JsonNode> statuses, LongUnaryOperator epochToPosition) {
         for (Node archive : removedArchives) {
             JsonNode own = statuses.get(archive);
             if (statuses.entrySet().stream()
                     .filter(other -> !removedArchives.contains(other.getKey()))
                     .map(Map.Entry::getValue)
-                    .noneMatch(other -> own == null ? hasWholeHistory(other) : coversHistory(other, own))) {
+                    .noneMatch(other -> own == null
+                            ? hasWholeHistory(other)
+                            : coversHistory(other, own) && coversSnapshots(other, own, epochToPosition))) {
                 throw new UserInputException(
                         "no other running archive has all that " + archive.getName()
                                 + (own == null ? ", which does not answer, may have" : " has")
@@ -173,5 +192,90 @@ final class RemoveArchiveCommand implements Runnable {
                         .valueStream()
                         .toList()
                         .containsAll(other.path("holes").valueStream().toList());
+    }
+
+    /** Entries after the start of the log or after a hole can be replayed only from the first snapshot that follows. */
+    private static boolean coversSnapshots(JsonNode other, JsonNode own, LongUnaryOperator epochToPosition) {
+        NavigableSet<Long> otherEpochs = parseSnapshotEpochs(other);
+        for (long epoch : parseSnapshotEpochs(own)) {
+            Long previousEpoch = otherEpochs.floor(epoch);
+            if (previousEpoch == null && other.path("firstPosition").asLong(0) > 1) {
+                return false;
+            }
+            if (!otherEpochs.contains(epoch) && !other.path("holes").isEmpty()) {
+                long previousPosition = previousEpoch == null ? 0 : epochToPosition.applyAsLong(previousEpoch);
+                long position = epochToPosition.applyAsLong(epoch);
+                if (other.path("holes")
+                        .valueStream()
+                        .mapToLong(hole -> hole.path("lastPosition").asLong(0))
+                        .anyMatch(holeEnd -> previousPosition < holeEnd && holeEnd <= position)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static NavigableSet<Long> parseSnapshotEpochs(JsonNode status) {
+        return status.path("snapshotEpochs")
+                .valueStream()
+                .map(JsonNode::asLong)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static long readCheckpointPosition(Deployment deployment, long epoch) {
+        String refusal = "comparing the archives' snapshots needs the registry's checkpoint of epoch=" + epoch;
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            return registry.findCheckpoint(epoch)
+                    .orElseThrow(() -> new UserInputException(refusal + "; repeat this command once it is registered"))
+                    .checkpoint()
+                    .inputPosition();
+        } catch (RegistryException exception) {
+            throw new UserInputException(refusal + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Gateways of release 0.1.0 saved their fills for the gaps of the log. No archive reports those files, or copies them from another. */
+    private static void checkFillsAreCopied(LocalCluster cluster, Node archive, Map<Node, JsonNode> remainingStatuses) {
+        Deployment deployment = cluster.getDeployment();
+        if (!cluster.listLocalNodes().contains(archive)) {
+            if (deployment.loadCluster(deployment.listGenerations().getFirst()).rulesVersion() <= RulesVersion.V2
+                    && remainingStatuses.values().stream().noneMatch(RemoveArchiveCommand::hasWholeHistory)) {
+                throw new UserInputException(
+                        "another archive has the log of " + archive.getName()
+                                + ", but its files fill-history* are on another host; copy any to the data directory of a remaining archive, and repeat with --accept-loss");
+            }
+            return;
+        }
+        for (Path file : listFillFiles(deployment, archive)) {
+            if (cluster.listLocalNodes().stream()
+                    .filter(remainingStatuses::containsKey)
+                    .flatMap(other -> listFillFiles(deployment, other).stream())
+                    .noneMatch(copy -> hasEqualContent(file, copy))) {
+                throw new UserInputException(
+                        "no other running archive on this machine has the fills of " + file
+                                + "; copy that file to the data directory of one, or repeat with --accept-loss to give them up");
+            }
+        }
+    }
+
+    private static List<Path> listFillFiles(Deployment deployment, Node archive) {
+        Path directory = deployment.getDataDirectory(archive.getName());
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().startsWith("fill-history"))
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot list " + directory, exception);
+        }
+    }
+
+    private static boolean hasEqualContent(Path file, Path copy) {
+        try {
+            return Files.isRegularFile(file) && Files.isRegularFile(copy) && Files.mismatch(file, copy) == -1;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot compare " + file + " with " + copy, exception);
+        }
     }
 }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentManifest;
+import com.lucerna.exchange.config.KeyDirectory;
+import com.lucerna.exchange.config.SiteLayout.HostSite;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
@@ -27,12 +30,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,7 +121,6 @@ class LayoutCheckTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-restore-lead-removal-ignores-saved-fills", message = "the archives with saved fills")
     void archiveRemovalKeepsTheOnlyCopyOfSavedFills() throws IOException {
         Deployment deployment = createDeployment(" --archives 127.0.0.1,127.0.0.2");
         Path fillDirectory = deployment.getDataDirectory("archive-0").resolve("fill-history");
@@ -138,7 +142,92 @@ class LayoutCheckTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-tools3-lead-removed-archive-stays-suspended", message = "the suspended servers")
+    void archiveRemovalComparesSavedFillsByContent() throws IOException {
+        Deployment deployment = createCurrentArchives("", "");
+        Files.writeString(
+                Files.createDirectories(deployment.getDataDirectory("archive-0"))
+                        .resolve("fill-history-0"),
+                "fills");
+        Path copy = Files.createDirectories(deployment.getDataDirectory("archive-1"))
+                .resolve("fill-history-1f");
+        Files.writeString(copy, "other");
+        assertRefused(new RemoveArchiveCommand(), "archive-0", "fill-history-0");
+
+        Files.writeString(copy, "fills");
+        runCommand(new RemoveArchiveCommand(), "archive-0");
+
+        assertThat(deployment.listArchiveIds()).containsExactly(1);
+    }
+
+    @Test
+    void archiveOnAnotherHostMayHaveSavedFillsIfTheFirstReleaseCreatedTheExchange() throws IOException {
+        String fields = ", \"firstPosition\": 50, \"snapshotEpochs\": [5]";
+        Deployment deployment = createCurrentArchives(fields, fields);
+        KeyDirectory keys = deployment.getKeys("archive-0");
+        Files.delete(keys.getTlsKeyFile());
+        Files.createFile(keys.getPublicKeysFile());
+        ClusterConfig first = deployment.loadCluster(1);
+        deployment.saveCluster(
+                new ClusterConfig(1, 1, 0, RulesVersion.V2, first.electionTimeoutMs(), first.operators()));
+        assertRefused(new RemoveArchiveCommand(), "archive-0", "fill-history*");
+
+        deployment.saveCluster(first);
+        runCommand(new RemoveArchiveCommand(), "archive-0");
+
+        assertThat(deployment.listArchiveIds()).containsExactly(1);
+    }
+
+    @Test
+    void archiveRemovalKeepsTheFirstSnapshotOfALogThatStartsLate() throws IOException {
+        String fields = ", \"firstPosition\": 50, \"snapshotEpochs\": ";
+        Deployment deployment = createCurrentArchives(fields + "[5, 8, 9]", fields + "[7, 9]");
+        assertRefused(new RemoveArchiveCommand(), "archive-0", "no other running archive");
+
+        runCommand(new RemoveArchiveCommand(), "archive-1");
+
+        assertThat(deployment.listArchiveIds()).containsExactly(0);
+    }
+
+    @Test
+    void archiveRemovalKeepsASnapshotThatMayFollowAHole() throws IOException {
+        String fields = ", \"holes\": [{\"firstPosition\": 40, \"lastPosition\": 50}], \"snapshotEpochs\": ";
+        Deployment deployment = createCurrentArchives(fields + "[2, 5, 9]", fields + "[2, 9]");
+        assertRefused(new RemoveArchiveCommand(), "archive-0", "registry");
+
+        runCommand(new RemoveArchiveCommand(), "archive-1");
+
+        assertThat(deployment.listArchiveIds()).containsExactly(0);
+    }
+
+    /** A restore needs a majority of the registry's replicas, so the move must come first. */
+    @Test
+    @ExpectedFailure(bug = "r6-restore-lead-two-lost-sites", message = "the host of a lost replica")
+    void serversOfTwoLostSitesCanGetNewAddresses() throws IOException {
+        Deployment deployment = createDeployment(SITES);
+        Map<String, List<Node>> nodesByHost = new LocalCluster(deployment, true)
+                .listNodes().stream()
+                        .collect(Collectors.groupingBy(
+                                node -> node.getStatusAddress(deployment).getHostString()));
+        deployment.updateManifest(draft -> draft.sites =
+                draft.sites.assignHosts(List.of(new HostSite("127.0.0.4", "b"), new HostSite("127.0.0.5", "c"))));
+        startServers(nodesByHost.getOrDefault("127.0.0.1", List.of()));
+        Map<Node, String> newHostsByNode = new HashMap<>();
+        Map.of("127.0.0.2", "127.0.0.4", "127.0.0.3", "127.0.0.5")
+                .forEach((lostHost, newHost) -> nodesByHost
+                        .getOrDefault(lostHost, List.of())
+                        .forEach(node -> newHostsByNode.put(node, newHost)));
+
+        Throwable outcome =
+                runUntilFirstStart(changes -> changes.moveNodes(newHostsByNode, Provisioner.createProvisioner(null)));
+
+        assertThat(Node.ofRegistry(1)
+                        .getStatusAddress(Deployment.load(directory))
+                        .getHostString())
+                .as("the host of a lost replica after %s", outcome)
+                .isEqualTo("127.0.0.4");
+    }
+
+    @Test
     void archiveRemovalEndsThePendingMoveOfThatArchive() throws IOException {
         Deployment deployment = createDeployment(" --archives 127.0.0.1,127.0.0.2");
         deployment.updateManifest(draft -> draft.suspendedNodes.add("archive-1"));
@@ -302,6 +391,14 @@ class LayoutCheckTest {
                 new InitCommand(),
                 "--base-port 0 --operators " + HOSTS + " --gateways " + HOSTS + " --registry " + HOSTS + siteArguments);
         return Deployment.load(directory);
+    }
+
+    private Deployment createCurrentArchives(String firstFields, String secondFields) throws IOException {
+        Deployment deployment = createDeployment(" --archives 127.0.0.1,127.0.0.2");
+        extraFieldsByName.put("archive-0", ", \"archivedPosition\": 90" + firstFields);
+        extraFieldsByName.put("archive-1", ", \"archivedPosition\": 90" + secondFields);
+        startServers(Node.listArchives(deployment));
+        return deployment;
     }
 
     private static void addStandby(Deployment deployment, List<String> hosts, int rulesVersion) {
