@@ -1,6 +1,6 @@
 # A continued `add-gateway` ignores another `--shards` or `--site`
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, by reading.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `PendingChanges.findAddition` compares only the hosts.
 
-**Possible fix, not tried.** Refuse options that differ from the manifest.
+**Fix.** The repetition refuses a `--shards`, `--site` or `--preferred-site` that differs from the manifest, and changes nothing. Without those options it continues, because `cluster status` prints the command without them.
 
-**Test.** `InterruptedChangeTest.continuedAdditionAppliesOrRefusesAnotherShardCount`, expected to fail. `--site` has no test.
+**Cost.** None.
+
+**Test.** `InterruptedChangeTest.continuedAdditionAppliesOrRefusesAnotherShardCount` and `continuedAdditionRefusesOtherSitesButAcceptsEqualOrOmittedOptions`.

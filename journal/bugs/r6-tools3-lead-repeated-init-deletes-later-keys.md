@@ -1,6 +1,6 @@
 # The repetition of an interrupted `init` deletes keys that it did not generate
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, by reading.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `StagedDeployment.deleteAttempt` deletes all of `keys/`.
 
-**Possible fix, not tried.** Refuse a directory with a pending TLS key.
+**Fix.** The repetition refuses a directory with a pending TLS key, which only `host keygen` writes. A first `init` already refuses any `keys/`.
 
-**Test.** `InterruptedChangeTest.repetitionOfInitKeepsKeysThatItDidNotGenerate`, expected to fail.
+**Cost.** That `init` needs another `--dir`.
+
+**Test.** `InterruptedChangeTest.repetitionOfInitKeepsKeysThatItDidNotGenerate`.

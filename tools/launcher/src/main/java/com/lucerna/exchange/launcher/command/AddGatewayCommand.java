@@ -3,7 +3,6 @@ package com.lucerna.exchange.launcher.command;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,10 +37,8 @@ final class AddGatewayCommand implements Runnable {
 
     @Override
     public void run() {
-        int count = Objects.requireNonNullElse(
-                shardCount, options.loadDeployment().exchange().getGateway(0).shardCount());
         options.createChanges(sites::updateDraft)
-                .addGateways(hosts, count, publicKeys.createProvisioner())
+                .addGateways(hosts, shardCount, publicKeys.createProvisioner())
                 .forEach(gateway -> System.out.println("Added " + gateway.getName() + "."));
     }
 }

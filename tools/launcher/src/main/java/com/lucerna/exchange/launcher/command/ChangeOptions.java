@@ -1,6 +1,5 @@
 package com.lucerna.exchange.launcher.command;
 
-import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.ManifestDraft;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -22,13 +21,9 @@ final class ChangeOptions {
                     "The longest wait for the other servers. Repeat the command to continue. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 600;
 
-    Deployment loadDeployment() {
-        return deploymentOption.loadDeployment();
-    }
-
     ServerChanges createChanges(Consumer<ManifestDraft> siteChange) {
         return new ServerChanges(
-                new LocalCluster(loadDeployment(), true),
+                new LocalCluster(deploymentOption.loadDeployment(), true),
                 siteChange,
                 Duration.ofSeconds(timeoutSeconds),
                 System.out::println);

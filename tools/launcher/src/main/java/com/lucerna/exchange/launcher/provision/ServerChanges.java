@@ -1,6 +1,7 @@
 package com.lucerna.exchange.launcher.provision;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.ManifestDraft;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -13,8 +14,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds, removes and moves servers of a running exchange (journal/deployment-manifest.md). A first version of the manifest suspends the
@@ -46,8 +49,9 @@ public final class ServerChanges {
         pendingChanges = new PendingChanges(cluster);
     }
 
-    /** Adds a gateway on each of {@code hosts}, starts those whose keys are in this directory, and returns them all. */
-    public List<Node> addGateways(List<String> hosts, int shardCount, Provisioner provisioner) {
+    /** Adds a gateway on each of {@code hosts}, starts those whose keys are in this directory, and returns them all.
+     * A null {@code shardCount} means that of the interrupted addition, or else of the first gateway. */
+    public List<Node> addGateways(List<String> hosts, @Nullable Integer shardCount, Provisioner provisioner) {
         return ProvisioningLock.callWithLock(deployment, () -> {
             List<Node> gateways = pendingChanges.findAddition(Action.ADD_GATEWAY, hosts);
             boolean isCreated = !gateways.isEmpty();
@@ -56,19 +60,42 @@ public final class ServerChanges {
             for (int index = 0; index < hosts.size(); index++) {
                 hostsByNode.put(isCreated ? gateways.get(index) : Node.ofGateway(firstId + index), hosts.get(index));
             }
-            if (!isCreated) {
+            if (isCreated) {
+                checkEqualOptions(gateways, shardCount);
+            } else {
                 checkSiteLoss(hostsByNode);
             }
             confirmations.checkRunning(confirmations.listConfirmers(hostsByNode.keySet()));
             pendingChanges.recordStart(Action.ADD_GATEWAY, hostsByNode);
             if (!isCreated) {
                 deployment.updateManifest(siteChange);
-                gateways = DeploymentBuilder.addGateways(deployment, hosts, shardCount, provisioner);
+                int count = Objects.requireNonNullElse(
+                        shardCount, deployment.exchange().getGateway(0).shardCount());
+                gateways = DeploymentBuilder.addGateways(deployment, hosts, count, provisioner);
             }
             DeploymentBuilder.finishNodes(deployment, gateways);
             confirmAndResume(gateways);
             return gateways;
         });
+    }
+
+    /** Other servers may already have applied the manifest of the interrupted addition. */
+    private void checkEqualOptions(List<Node> gateways, @Nullable Integer shardCount) {
+        DeploymentManifest manifest = deployment.loadManifest();
+        for (Node gateway : gateways) {
+            int recordedCount = manifest.gateways().get(gateway.id()).shardCount();
+            if (shardCount != null && shardCount != recordedCount) {
+                throw new UserInputException("the interrupted command has given node=" + gateway.getName()
+                        + " shard_count=" + recordedCount + "; repeat it without --shards, or remove that gateway");
+            }
+        }
+        var draft = new ManifestDraft(manifest);
+        siteChange.accept(draft);
+        if (!manifest.getSiteLayout().hosts().containsAll(draft.sites.hosts())
+                || !manifest.preferredSite().equals(draft.preferredSite)) {
+            throw new UserInputException(
+                    "--site or --preferred-site differs from the interrupted command; repeat it without them, and then run 'lucerna cluster set-sites'");
+        }
     }
 
     /** Drains those of {@code gateways} that run on this machine, revokes their certificates, and removes them from the witnesses. */

@@ -3,6 +3,7 @@ package com.lucerna.exchange.launcher.provision;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import org.agrona.IoUtil;
 
 /**
  * A directory that {@code lucerna init} fills. Its {@code lucerna.toml} is written first under another name, and renamed last. While
- * that name exists no server can have run, so a repeated command may delete the other files.
+ * that name exists no server can have run, so a repeated command may delete the other files, unless {@code host keygen} has added some.
  */
 record StagedDeployment(Path directory) {
     void checkUnused() {
@@ -25,6 +26,13 @@ record StagedDeployment(Path directory) {
         }
         if (!hasAttempt() && listServerDirectories().anyMatch(Files::exists)) {
             throw new UserInputException(directory + " holds a deployment, or part of one; choose another --dir");
+        }
+        String[] keyHolderNames = directory.resolve("keys").toFile().list();
+        for (String name : keyHolderNames == null ? new String[0] : keyHolderNames) {
+            if (Files.exists(KeyDirectory.resolveDirectory(directory, name).getPendingTlsKeyFile())) {
+                throw new UserInputException(directory + " holds keys of node=" + name
+                        + " from 'lucerna host keygen'; choose another --dir");
+            }
         }
     }
 

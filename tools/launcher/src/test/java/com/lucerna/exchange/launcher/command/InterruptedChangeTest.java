@@ -10,7 +10,6 @@ import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -118,9 +117,6 @@ class InterruptedChangeTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-tools3-lead-repeated-init-deletes-later-keys",
-            message = "the key from after the interruption")
     void repetitionOfInitKeepsKeysThatItDidNotGenerate() throws IOException {
         writeSettings();
         Path template = getTemplate();
@@ -138,9 +134,6 @@ class InterruptedChangeTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-tools3-lead-continued-addition-ignores-options",
-            message = "the shard count of the added gateway")
     void continuedAdditionAppliesOrRefusesAnotherShardCount() throws IOException {
         createSeparateHosts();
         Path template = getTemplate();
@@ -160,6 +153,28 @@ class InterruptedChangeTest {
         assertThat(Deployment.load(template).exchange().getGateway(3).shardCount())
                 .as("the shard count of the added gateway")
                 .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --shards 2 --site a=127.0.0.4"})
+    void continuedAdditionRefusesOtherSitesButAcceptsEqualOrOmittedOptions(String options) throws IOException {
+        createSeparateHosts();
+        Path template = getTemplate();
+        String addition = "add-gateway --host 127.0.0.4 --public-keys KEYS";
+        Runnable firstAttempt = () -> runCommand(addition + " --shards 2 --site a=127.0.0.4," + HOSTS, template);
+        for (int changeCount = 0; Node.listGateways(Deployment.load(template)).size() == 3; changeCount++) {
+            assertThat(WriteInterruption.runUntilInterrupted(changeCount, firstAttempt))
+                    .isTrue();
+        }
+
+        for (String other : List.of(" --site b=127.0.0.4", " --preferred-site a")) {
+            assertThatThrownBy(() -> runCommand(addition + other, template)).hasMessageContaining("set-sites");
+        }
+        runCommand(addition + options, template);
+
+        Deployment deployment = Deployment.load(template);
+        assertThat(deployment.exchange().getGateway(3).shardCount()).isEqualTo(2);
+        assertThat(deployment.loadManifest().suspendedNodes()).isEmpty();
     }
 
     @Test
