@@ -1,6 +1,6 @@
 # `upgrade retire` of any cluster forgets an interrupted upgrade
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, by reading.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** The command deletes `pending-upgrade.toml` for every generation.
 
-**Possible fix, not tried.** Delete it only for the record's cluster or that cluster's source.
+**Fix.** It deletes the record only for the record's cluster or that cluster's source, or if that cluster was never created.
 
-**Test.** `UpgradeChecksTest.retirementOfAnUnrelatedClusterKeepsAnInterruptedUpgrade`, expected to fail.
+**Cost.** None.
+
+**Test.** `UpgradeChecksTest.retirementOfAnUnrelatedClusterKeepsAnInterruptedUpgrade` and `retirementOfItsClusterOrOfTheSourceEndsAnInterruptedUpgrade`.

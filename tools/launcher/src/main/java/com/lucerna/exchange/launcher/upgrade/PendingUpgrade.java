@@ -43,6 +43,19 @@ public record PendingUpgrade(int generation, String request) {
         }
     }
 
+    /** Ends the record if the administrator has abandoned its cluster, or has completed its upgrade by retiring the source. */
+    static void recordRetirement(Deployment deployment, int retiredGeneration) {
+        Path file = getFile(deployment);
+        if (Files.exists(file)) {
+            int generation = TomlFiles.read(file, PendingUpgrade.class).generation;
+            if (generation == retiredGeneration
+                    || !deployment.listGenerations().contains(generation)
+                    || deployment.loadCluster(generation).sourceGeneration() == retiredGeneration) {
+                recordEnd(deployment);
+            }
+        }
+    }
+
     private static Path getFile(Deployment deployment) {
         return deployment.directory().resolve("pending-upgrade.toml");
     }

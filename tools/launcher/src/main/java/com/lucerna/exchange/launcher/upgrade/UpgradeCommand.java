@@ -216,8 +216,7 @@ public final class UpgradeCommand implements Subcommand {
                 ? upgrade.getStatus(upgrade.findStandbyGeneration()).oldGeneration()
                 : generation;
         upgrade.retire(retired);
-        // The administrator has continued an interrupted upgrade by hand.
-        PendingUpgrade.recordEnd(cluster.getDeployment());
+        PendingUpgrade.recordRetirement(cluster.getDeployment(), retired);
         System.out.println("Retired generation " + retired + ". Stop its operators on other hosts, if it has any.");
         if (Files.isDirectory(Bundle.getDirectory(cluster.getDeployment()))) {
             System.out.println("Give each host its new bundle from " + Bundle.writeBundles(cluster.getDeployment()));

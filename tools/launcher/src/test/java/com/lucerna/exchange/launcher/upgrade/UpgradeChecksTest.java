@@ -8,7 +8,6 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
@@ -26,6 +25,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -62,9 +63,6 @@ class UpgradeChecksTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "r6-tools3-lead-retirement-forgets-interrupted-upgrade",
-            message = "the generation that a repetition continues")
     void retirementOfAnUnrelatedClusterKeepsAnInterruptedUpgrade() {
         var cluster = new LocalCluster(deployment, true);
         cluster.retireGeneration(2);
@@ -89,6 +87,26 @@ class UpgradeChecksTest {
         assertThat(PendingUpgrade.findGeneration(cluster, "request"))
                 .as("the generation that a repetition continues")
                 .hasValue(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void retirementOfItsClusterOrOfTheSourceEndsAnInterruptedUpgrade(int generation) {
+        PendingUpgrade.recordStart(deployment, "request");
+        DeploymentBuilder.addGeneration(
+                deployment,
+                Collections.nCopies(3, DeploymentPlan.LOOPBACK),
+                2,
+                RulesVersion.CURRENT,
+                Provisioner.createProvisioner(null));
+        // With the marker, the command needs no registry.
+        deployment.markRetired(generation);
+
+        int exitCode = new CommandLine(new UpgradeCommand())
+                .execute("retire", "--generation=" + generation, "--dir=" + deployment.directory());
+
+        assertThat(exitCode).isZero();
+        assertThat(deployment.directory().resolve("pending-upgrade.toml")).doesNotExist();
     }
 
     @Test
