@@ -1,6 +1,6 @@
 # After going back, a restore does not warn that the earlier release cannot start
 
-State: open.
+State: fixed.
 
 **Found by** a model tester, by reading.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `restore` prints its warning only for `key_ranges`.
 
-**Possible fix, not tried.** Print it for every key that an earlier release refuses.
+**Fix.** Every restore prints it. Each optional key is unknown to some earlier release, and 0.1.0 does not know the file.
 
-**Test.** `RestoreTest.warnsThatAnEarlierReleaseCannotReadAnEngineAccountId`, expected to fail.
+**Cost.** It also appears when the earlier release could read the file.
+
+**Test.** `RestoreTest.warnsThatAnEarlierReleaseCannotReadAnEngineAccountId`.

@@ -270,9 +270,7 @@ public final class RestoreCommand extends OfflineCommand {
                 + ".");
         out.println("history_id=" + pending.history().historyId() + "; copy " + ExchangeHistory.FILE_NAME
                 + " to every host that does not run this command, and repeat 'lucerna bundle'.");
-        if (!pending.history().keyRanges().isEmpty()) {
-            out.println("Start every server with this release, because an earlier one cannot read that file.");
-        }
+        out.println("Start every server with this release, because an earlier one may be unable to read that file.");
         if (pending.history().parseRevokedKeyIds().contains(Limits.ADMIN_KEY_ID)) {
             out.println("Gateways refuse the revoked key " + Limits.ADMIN_KEY_ID
                     + ". If its replacement is lost, remove it from"

@@ -15,7 +15,6 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.handoff.WatermarkFile;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.protocol.Limits;
@@ -128,7 +127,6 @@ class RestoreTest {
 
     /** The command's earlier steps need a registry, so the test calls its last step. */
     @Test
-    @ExpectedFailure(bug = "r6-tools3-02-no-warning-on-separate-hosts", message = "the output of the restore")
     void warnsThatAnEarlierReleaseCannotReadAnEngineAccountId() throws ReflectiveOperationException {
         var history = new ExchangeHistory(1, 7, 1000, 10, 10, "", Limits.FIRST_ENGINE_ID + 10_000, 0, List.of());
         Method lastStep = RestoreCommand.class.getDeclaredMethod(
