@@ -604,7 +604,10 @@ test("withdraws and changes keys with a wrong clock, no registry and a pending d
   assert.deepEqual(problems, []);
 });
 
+let settlementText;
+
 test("opens an account by its number in a new browser while the registry is down", async () => {
+  settlementText = await page.evaluate(() => localStorage.getItem("settlement"));
   const accountId = await page.evaluate(() => localStorage.getItem("accountId"));
   page = await openPage(1280);
   await importKeyText(keyFileText);
@@ -612,5 +615,19 @@ test("opens an account by its number in a new browser while the registry is down
   await dismissFailure(/not an unrevoked key/);
   await completeForm("open-account", { accountId });
   await waitForText(page, "#orders", /91\.00/);
+  assert.equal(await page.locator("[data-source=keys].stale").count(), 1, "the key list is marked as not current");
+  for (const id of ["add-key", "withdraw", "claim"]) assert.ok(await page.locator(`#${id} button`).isDisabled(), id);
+  assert.deepEqual(problems, []);
+});
+
+test("asks for the account's number in a browser that has seen only the registry's settings", async () => {
+  const accountId = await page.evaluate(() => localStorage.getItem("accountId"));
+  await page.evaluate((text) => {
+    localStorage.removeItem("accountId");
+    localStorage.setItem("settlement", text);
+  }, settlementText);
+  await page.reload();
+  await completeForm("open-account", { accountId });
+  await waitForText(page, "#keys", /Revoke/);
   assert.deepEqual(problems, []);
 });

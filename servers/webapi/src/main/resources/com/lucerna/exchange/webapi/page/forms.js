@@ -47,7 +47,7 @@ function parseDecimal(text) {
 }
 
 /**
- * A form takes no second submission until the first has an outcome. If `action` returns a reply, the form's decimal fields
+ * Enables the form. It takes no second submission until the first has an outcome. If `action` returns a reply, its decimal fields
  * are cleared, unless the user has edited them meanwhile.
  * @param {string} id @param {(values: any) => unknown} action
  */
@@ -64,6 +64,7 @@ export function handleForm(id, action) {
         .forEach((field) => (field.value = ""));
     }
   };
+  button.disabled = false;
   form.onsubmit = async (event) => {
     event.preventDefault();
     button.disabled = true;

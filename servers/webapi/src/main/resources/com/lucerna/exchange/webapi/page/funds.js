@@ -1,5 +1,5 @@
 // The wallet, deposits, withdrawals and trading keys.
-import { callApi, callSigned, session } from "./api.js";
+import { ApiError, callApi, callSigned, session } from "./api.js";
 import { createElement, getElement, renderTable, startRefresh } from "./elements.js";
 import { createRowButton, handleForm } from "./forms.js";
 import { requestEvents, sendOwnerRequest, sendRequest, signRequest } from "./requests.js";
@@ -31,6 +31,19 @@ async function loadPendingAmount({ paidTotal, claimable }) {
   return formatCash(units > 0n ? units : 0n);
 }
 
+/** Shows the form for the account's number while the account is unknown and the registry fails. @template T @param {Promise<T>} read */
+export async function awaitRegistryRead(read) {
+  const form = getElement("open-account");
+  try {
+    const reply = await read;
+    form.hidden = true;
+    return reply;
+  } catch (error) {
+    form.hidden = Boolean(session.accountId) || !(error instanceof ApiError);
+    throw error;
+  }
+}
+
 // A stored request can get its reply before the rest of this module starts.
 requestEvents.addEventListener("settled", (event) => {
   const key = /** @type {CustomEvent} */ (event).detail;
@@ -46,7 +59,7 @@ requestEvents.addEventListener("settled", (event) => {
 export function startFunds(ownerKey, { exchangeId, hasFaucet, minAmount, quoteAsset }, onAccount) {
   let hasAccount = false;
   const loadWallet = async () => {
-    const wallet = await callApi("GET /lucerna/v1/wallet", { ownerKey });
+    const wallet = await awaitRegistryRead(callApi("GET /lucerna/v1/wallet", { ownerKey }));
     session.accountId = wallet.accountId ?? undefined;
     getElement("wallet").textContent = wallet.accountId
       ? `Account ${wallet.accountId} · Wallet ${wallet.balance} ${quoteAsset} · Claimable ${wallet.claimable}`

@@ -1,8 +1,8 @@
 // Starts the page: first what needs no key, and then the owner's parts.
-import { ApiError, callApi, loadGateways, session } from "./api.js";
+import { callApi, loadGateways, session } from "./api.js";
 import { getElement, markSource } from "./elements.js";
 import { handleForm, suppressRepeatedClicks } from "./forms.js";
-import { startFunds } from "./funds.js";
+import { awaitRegistryRead, startFunds } from "./funds.js";
 import { getSymbol, watchMarket } from "./market.js";
 import { showFailure } from "./notices.js";
 import { generateKeyFile, loadOwner, removeOwner, storeOwner } from "./owner.js";
@@ -103,6 +103,7 @@ async function startPage() {
     getElement("open-account").hidden = true;
     localStorage.setItem("accountId", String(session.accountId));
     document.querySelectorAll(".needs-account").forEach((element) => element.removeAttribute("hidden"));
+    markSource("keys", "the list has not been loaded yet");
     startTrading();
   };
   if (accountId) {
@@ -117,13 +118,7 @@ async function startPage() {
     session.accountId = reply.accountId;
     showAccount();
   });
-  const settlement = await loadWithRetries("wallet", () =>
-    loadSettlement().catch((error) => {
-      getElement("open-account").hidden = isTrading || !(error instanceof ApiError);
-      throw error;
-    }),
-  );
-  getElement("open-account").hidden = true;
+  const settlement = await loadWithRetries("wallet", () => awaitRegistryRead(loadSettlement()));
   startFunds(owner.publicKey, { ...settlement, quoteAsset }, showAccount);
 }
 
