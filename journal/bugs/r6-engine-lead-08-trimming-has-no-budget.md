@@ -10,5 +10,6 @@ A model tester suspected it from the code. In the engine alone, two orders close
 Voiding the side cancels the maker's other orders too. So a position needs an order id up to which its reduce-only and tied orders have lapsed, which matching, reads and the slices of removals must all respect.
 Leaving the orders beyond a budget to later slices, without that id, failed on paper too. Matching already removes a reduce-only maker that has nothing to reduce, but a position that reopens before the slice would revive the orders,
 and an old tied stop would close the new position. Voiding the side only beyond a budget lets one trader spend that budget and so cancel others' stops.
+The order id is a new field of every position, and changes the state format, both engines' matching and their dry runs, so no small fix is known.
 
 **Test.** `TrimBudgetTest.removalsOfOneBatchAreBounded`, an expected failure.

@@ -1,6 +1,6 @@
 # A return to earlier rules forgets transfer ids
 
-State: fixed.
+State: open. It is fixed for a return without `--accept-loss`.
 
 A model tester read it from the code. A return to rules version 4 drops all transfer ids, and version 5 keeps each for 10 more minutes. A retry after that executed again, and nobody was told.
 
@@ -14,3 +14,6 @@ Consent in the announcement or in `cluster-G.toml`: earlier releases read both, 
 Operators of an earlier release check nothing, so the commands assume that such a cluster has every kind of state.
 
 **Tests.** `TransferOutcomeTest.anIdOutlastsAReturnToEarlierRules`, which was the expected failure and now makes the return that a handoff allows; `ReturnScenarioTest`; `ReturnConsentTest` on real processes.
+
+**Open.** A return with the consent still ends the ids. `TransferOutcomeTest.withdrawalIdOutlastsAReturnWithConsent` and `transferIdOutlastsAReturnWithConsent` are expected failures.
+No small fix exists: the released builds of version 5 can keep no id for good, and refusing the return instead would let one withdrawal block every return.

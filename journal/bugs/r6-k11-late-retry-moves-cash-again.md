@@ -24,3 +24,4 @@ A fix needs the entries on disk, outside the engine's state, or ids that carry a
 `IdempotencyTableTest.transferIdsOfOtherAccountsLowerNoAccountsLimit` is an expected failure for the lowered limit. It sets the table's total count, since the entries would take 2 GiB.
 
 **Review.** A model that checked this found that it holds for ten million accounts, but not for 40,300, to each of which the table could guarantee 832 ids. A full table also refuses every permanent id, so the limit can fall to 0.
+A fixed share of 832 ids was not built: the exchange admits far more than 40,300 accounts, and the share would refuse programs that the present limit of 100,000 serves.

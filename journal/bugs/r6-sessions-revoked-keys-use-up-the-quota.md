@@ -15,6 +15,6 @@ The second half of the 4 million ids that owner keys share costs 64 tokens an id
 
 **Cost.** One field for each owner. A revoked key stays in the state, with its sessions until the session table is full.
 
-**What is left.** The ids are finite. By calculation, 100,000 owners that all create keys at the limit use up the shared ones in 11 days, and 10,000 in 16 months.
+**What is left.** [The ids are finite](r6-keys-owners-use-up-key-ids.md).
 
 **Tests.** `OwnerKeyScenarioTest.anOwnerCanKeepReplacingItsOnlyKey` failed before the fix. `KeyRotationTest` has the rates, the upgrade, and a year of logins, deposits and rotations.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
@@ -261,6 +262,23 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         reportPrice(1, 60);
         checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
         returnWithoutConsent(RulesVersion.V4);
+        executor.setRulesVersion(RulesVersion.CURRENT);
+        executeTrade(C, B, 100, 60);
+        reportPrice(1, 40);
+        driver.drainPendingWork();
+
+        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID))
+                .as("fund after the second gap")
+                .isEqualTo(convertToCash(1_000));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-ops-02-return-resets-insurance-cap", message = "fund after the second gap")
+    void drawsOfTheWindowOutlastAReturnWithConsent() {
+        executeTrade(A, B, 100, 100);
+        reportPrice(1, 60);
+        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
+        executor.setRulesVersion(RulesVersion.V4);
         executor.setRulesVersion(RulesVersion.CURRENT);
         executeTrade(C, B, 100, 60);
         reportPrice(1, 40);

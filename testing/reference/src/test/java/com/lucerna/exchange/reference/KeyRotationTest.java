@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -28,6 +29,7 @@ final class KeyRotationTest {
     private BatchExecutor executor;
     private ExchangeDriver driver;
     private LoginOutputDecoder login;
+    private int ownerId = OWNER_ID;
     private long lastNonce;
 
     @AfterEach
@@ -88,6 +90,24 @@ final class KeyRotationTest {
         assertThat(rotateUntilRefused(18_000_000)).isOne();
     }
 
+    /** Taking all 4 million shared ids is too slow for a test, so {@code minId} leaves both owners only the last 16. */
+    @Test
+    @ExpectedFailure(bug = "r6-keys-owners-use-up-key-ids", message = "key of another owner among the last ids")
+    void revokedKeysOfOtherOwnersRefuseNoKey() {
+        int minId = 19_999_985;
+        openAccount(new ComparingExecutor(/* restoreIntervalBatches= */ 5));
+        assertThat(rotateUntilRefused(minId)).isEqualTo(16);
+
+        ownerId = OWNER_ID + 1;
+        driver.executeInputs(OwnerCommands.encodeOwnerDeposit(2, ownerId, 1, OwnerCommands.OWNER_KEY));
+        driver.logInKey(ownerId, /* cancelsOnDisconnect= */ false);
+        assertThat(createKey(0).code()).as("key with a lower id").isEqualTo(ResultCode.OK);
+
+        assertThat(createKey(minId).code())
+                .as("key of another owner among the last ids")
+                .isEqualTo(ResultCode.OK);
+    }
+
     @Test
     void anOwnerThatVersion5LockedOutGetsKeysAfterTheUpgrade() {
         openAccount(new ComparingExecutor(/* restoreIntervalBatches= */ 100));
@@ -121,7 +141,7 @@ final class KeyRotationTest {
     private ResultDecoder createKey(int minId) {
         return sendRequest(
                 OwnerAction.CREATE_KEY,
-                request -> request.accountId(OWNER_ID).minId(minId).scopes().trade(true));
+                request -> request.accountId(ownerId).minId(minId).scopes().trade(true));
     }
 
     private void revokeKey(ResultDecoder creation) {
@@ -132,6 +152,6 @@ final class KeyRotationTest {
 
     private ResultDecoder sendRequest(OwnerAction action, Consumer<OwnerRequestEncoder> setFields) {
         lastNonce = Math.max(lastNonce + 1, driver.getTimeMs());
-        return driver.sendCommand(OWNER_ID, OwnerCommands.signOwnerRequest(OWNER_ID, lastNonce, action, setFields));
+        return driver.sendCommand(ownerId, OwnerCommands.signOwnerRequest(ownerId, lastNonce, action, setFields));
     }
 }
