@@ -16,7 +16,11 @@ public enum ReturnLoss {
     INSURANCE_DRAWS(
             2,
             RulesVersion.V5,
-            "the insurance window's draws and open claims, so that the fund can pay beyond its cap");
+            "the insurance window's draws and open claims, so that the fund can pay beyond its cap"),
+    CLAIM_COVERS(
+            3,
+            RulesVersion.V6,
+            "the separate cover of each open insurance claim, so that it can pay another market's gap beyond the cap");
 
     /** Operators of two releases report masks, so an index never changes. */
     private final int bitIndex;

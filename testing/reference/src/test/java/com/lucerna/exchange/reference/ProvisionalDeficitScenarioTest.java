@@ -75,6 +75,36 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
         assertThat(getCash(loserId)).isZero();
     }
 
+    @Test
+    void returnWithoutConsentKeepsTheCoverOfAProvisionalDeficit() {
+        checkCapAfterReturn(() -> returnWithoutConsent(RulesVersion.V5));
+
+        assertThat(returnWithoutConsent(RulesVersion.V5))
+                .as("rules version without an open claim")
+                .isEqualTo(RulesVersion.V5);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-money3-02-held-reserve-pays-beyond-cap", message = "fund after a draw of its cap")
+    void returnWithConsentKeepsTheCoverOfAProvisionalDeficit() {
+        checkCapAfterReturn(() -> executor.setRulesVersion(RulesVersion.V5));
+    }
+
+    /** The return and the next upgrade both happen during the halt, so rules version 5 decides no payment. */
+    private void checkCapAfterReturn(Runnable returnToVersion5) {
+        gapInHaltedMarket(
+                HEDGER,
+                LOSER,
+                /* thirdMarketLots= */ 0,
+                /* haltDurationMs= */ 0,
+                () -> {
+                    returnToVersion5.run();
+                    executor.setRulesVersion(RulesVersion.CURRENT);
+                });
+
+        assertThat(getCash(FUND)).as("fund after a draw of its cap").isEqualTo(convertToCash(1_000));
+    }
+
     /** The first debtor lacks 1,000, which is the cap of market 1. The hedger appears to lack 1,000 in markets 1 and 3. */
     @Test
     void endedClaimKeepsThePaidDrawOfAnotherClaim() {
@@ -131,6 +161,11 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
 
     /** All indexes fall by 30% while market 2 is halted. The hedger appears to lack 1,000, and the loser really lacks 4,000. */
     private void gapInHaltedMarket(int hedgerId, int loserId, int thirdMarketLots, long haltDurationMs) {
+        gapInHaltedMarket(hedgerId, loserId, thirdMarketLots, haltDurationMs, () -> {});
+    }
+
+    private void gapInHaltedMarket(
+            int hedgerId, int loserId, int thirdMarketLots, long haltDurationMs, Runnable beforeReopening) {
         createTrader(hedgerId, 2_000);
         createTrader(loserId, 2_000);
         executeTrade(1, hedgerId, B, 100 - thirdMarketLots, 100);
@@ -148,6 +183,7 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
             driver.advanceTimeWithoutOutage(31_000);
             driver.sendCommand(ORACLE, report);
         }
+        beforeReopening.run();
         driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
         driver.drainPendingWork();
     }
@@ -155,6 +191,7 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
     @Test
     void returnWithoutConsentKeepsTheCapForAnOpenClaim() {
         bankruptInHaltedMarket();
+        executor.setRulesVersion(RulesVersion.V5);
         assertThat(returnWithoutConsent(RulesVersion.V4)).isEqualTo(RulesVersion.V5);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
 

@@ -117,10 +117,11 @@ public final class ExchangeState implements Cloneable {
 
     /** Returns the {@linkplain ReturnLoss#toMask mask} of the state that {@link #setRulesVersion} can drop. */
     public int getReturnLossMask() {
+        boolean hasClaims = GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global) > 0;
         return ReturnLoss.PERMANENT_TRANSFER_IDS.toMask(idempotency.hasPermanentEntries())
                 | ReturnLoss.RECENT_TRANSFER_IDS.toMask(idempotency.hasTransfers())
-                | ReturnLoss.INSURANCE_DRAWS.toMask(
-                        InsuranceDraws.computeTotal(this) > 0 || GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global) > 0);
+                | ReturnLoss.INSURANCE_DRAWS.toMask(InsuranceDraws.computeTotal(this) > 0 || hasClaims)
+                | ReturnLoss.CLAIM_COVERS.toMask(hasClaims);
     }
 
     /** Returns the earliest rules version to which the state can be converted. */
