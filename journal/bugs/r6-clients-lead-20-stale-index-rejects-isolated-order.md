@@ -14,10 +14,14 @@ The first fix returned only that of 4,096 accounts before the price, so a gap co
 A release without a bound makes one batch as long as traders like. Delaying the price delays liquidations, and cannot apply to a price that the administrator sets.
 
 **Cost.** One field in each margin setting. While 4,096 accounts have such collateral, another account's isolated order that can rest and needs a top-up at a stale index is `LIMIT_EXCEEDED`.
-One person with that many funded accounts can cause this until the next price. Closing orders, orders that cannot rest, cross orders and live markets are not affected.
+So is that of an owner that has 256 such accounts, with its sub-accounts. Closing orders, orders that cannot rest, cross orders and live markets are not affected.
 
 **Tests.** `IsolatedCashTest`: `isolatedOrderRestsAtAStaleIndex`, `isolatedOrdersTradeAtAStaleIndexAndReturnTheirCollateralAtTheNextPrice` and `gapTakesNoCollateralOfAnOrderThatHasNotFilled`.
-`CollateralReleaseBudgetTest.gapTakesNoUnusedCollateralOfAnyNumberOfAccounts` covers the limit, in the engine alone. The reference model has the same rule, but no test reaches its limit.
+`CollateralReleaseBudgetTest.gapTakesNoUnusedCollateralOfAnyNumberOfAccounts` covers the limit, in the engine alone. The reference model has the same rule, but no test reaches its limit of 4,096.
 
-**Open.** A model tester filled the limit as one owner, with 64 sub-accounts in 64 stale markets and 6,400 USDT of bids. Another trader's isolated bid was then refused. A quota for each owner would raise that cost, and is not built.
+**One owner.** A model tester filled the limit as one owner, with 64 sub-accounts in 64 stale markets and 6,400 USDT of bids. Another trader's isolated bid was then refused.
+Now one owner can have 256. Both tests of `OwnerCollateralLimitTest` failed before, and they compare the engines and a restored one.
+
+**Open.** 16 owners together can still fill the limit until the next price, and one person can be many owners. The options under "Rejected" are the only ones known that remove the shared limit.
+Accepting a further order with only its leveraged margin fails on paper: it would rest, and the fill check would cancel it at its first match.
 `CollateralReleaseBudgetTest.otherAccountsRefuseNoIsolatedOrder` is an expected failure.

@@ -5,9 +5,11 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import org.agrona.UnsafeApi;
 
 /**
  * The chosen leverages and margin modes. An isolated position, its orders and its cash belong to an <b>isolated account</b>, which
@@ -28,6 +30,9 @@ public final class MarginSettings {
 
     private final Table collateralNodes;
 
+    /** An int32 for each holder id: its entries in {@link #collateralIds}. It is never declared used, so it populates only written pages. */
+    private final Region collateralCounts;
+
     private final AccountState accounts;
     private final IdSet holderIds;
     private final HashIndex settingByKey;
@@ -41,6 +46,7 @@ public final class MarginSettings {
         deferredReleases = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS));
         collateralNodes = SortedIndex.createNodeTable(store, EngineLimits.MAX_MARGIN_SETTINGS);
         collateralIds = new SortedIndex(collateralNodes);
+        collateralCounts = store.createRegion("collateral account counts", (EngineLimits.MAX_ID + 1L) * Integer.BYTES);
         holderIds = new IdSet(store, "holder ids", EngineLimits.MAX_ID);
         settingByKey = new HashIndex(store, "margin setting index", EngineLimits.MAX_MARGIN_SETTINGS);
         hashSeed = store.getHashSeed();
@@ -203,12 +209,28 @@ public final class MarginSettings {
         int isolatedId = MarginSettingRecord.ISOLATED_ID.get(setting);
         if (MarginSettingRecord.COLLATERAL_PRIORITY.get(setting) != 0) {
             collateralIds.removeEntry(marketId, isolatedId);
+            addCollateralAccountCount(setting, -1);
         }
         table.prepareWrite(setting);
         MarginSettingRecord.COLLATERAL_PRIORITY.set(setting, priority);
         if (priority != 0) {
             collateralIds.addEntry(marketId, isolatedId, isolatedId);
+            addCollateralAccountCount(setting, 1);
         }
+    }
+
+    private void addCollateralAccountCount(long setting, int change) {
+        int holderId = MarginSettingRecord.ACCOUNT_ID.get(setting);
+        UnsafeApi.putInt(getCollateralCountAddress(holderId), getCollateralAccountCount(holderId) + change);
+    }
+
+    private long getCollateralCountAddress(int holderId) {
+        return collateralCounts.getAddress() + (long) holderId * Integer.BYTES;
+    }
+
+    /** Returns the number of the holder's settings with a {@link MarginSettingRecord#COLLATERAL_PRIORITY}. */
+    int getCollateralAccountCount(int holderId) {
+        return UnsafeApi.getInt(getCollateralCountAddress(holderId));
     }
 
     /** Returns the number of settings with a {@link MarginSettingRecord#COLLATERAL_PRIORITY}. */

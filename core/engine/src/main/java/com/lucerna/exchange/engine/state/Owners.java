@@ -72,6 +72,18 @@ public final class Owners {
         return isMember(accountId) ? MemberRecord.OWNER_ID.get(getMember(accountId)) : accountId;
     }
 
+    /** Returns the number of settings with a {@link MarginSettingRecord#COLLATERAL_PRIORITY} in all accounts of the holder's owner. */
+    public int countCollateralAccounts(int holderId) {
+        if (!isMember(holderId)) {
+            return accounts.marginSettings.getCollateralAccountCount(holderId);
+        }
+        int count = 0;
+        for (long member = getOwner(getMember(holderId)); member != NO_RECORD; member = findNextMember(member)) {
+            count += accounts.marginSettings.getCollateralAccountCount(MemberRecord.ACCOUNT_ID.get(member));
+        }
+        return count;
+    }
+
     public boolean isSubAccount(int accountId) {
         return accounts.hasAccount(accountId) && getOwnerId(accountId) != accountId;
     }

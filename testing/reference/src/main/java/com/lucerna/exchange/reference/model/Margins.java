@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -124,6 +125,15 @@ final class Margins {
         setting.addedMargin = Math.clamp(setting.addedMargin + amount, 0, ExchangeState.BALANCE_LIMIT);
     }
 
+    private boolean isAtCollateralLimit(Account account) {
+        List<Integer> ownerIds = state.marginSettings.stream()
+                .filter(setting -> setting.collateralPriority != 0)
+                .map(setting -> state.ownership.getOwnerId(setting.isolated.id))
+                .toList();
+        return ownerIds.size() >= 4_096
+                || Collections.frequency(ownerIds, state.ownership.getOwnerId(account.id)) >= 256;
+    }
+
     /** Runs the checks of an order that will have {@code lots} left at {@code priceTicks}, with the cash that its holder moves if they return true. */
     void runWithTopUp(Order order, long priceTicks, long lots, BooleanSupplier checks) {
         long amount = order.account.isIsolated() && !order.isReduceOnly ? computeTopUp(order, priceTicks, lots) : 0;
@@ -132,11 +142,7 @@ final class Margins {
                 && order.canRest()
                 && needsCollateral(order.market)
                 && order.account.findSetting(order.market).orElseThrow().collateralPriority == 0;
-        boolean exceedsLimit = addsCollateralAccount
-                && state.marginSettings.stream()
-                                .filter(setting -> setting.collateralPriority != 0)
-                                .count()
-                        >= 4_096;
+        boolean exceedsLimit = addsCollateralAccount && isAtCollateralLimit(order.account);
         require(amount <= 0 || !exceedsLimit, ResultCode.LIMIT_EXCEEDED);
         order.account.cash += amount;
         boolean isUsed;

@@ -30,6 +30,9 @@ public final class IsolatedMargin {
     /** Bounds the work of {@link #releaseCollateral}, which cannot continue in a later batch. */
     private static final int MAX_COLLATERAL_ACCOUNTS = 4_096;
 
+    /** Includes the sub-accounts, so that one owner cannot reach {@link #MAX_COLLATERAL_ACCOUNTS}. */
+    private static final int MAX_COLLATERAL_ACCOUNTS_PER_OWNER = 256;
+
     private final ExchangeState state;
     private final AccountState accounts;
     private final MarginSettings settings;
@@ -118,15 +121,21 @@ public final class IsolatedMargin {
     /** Must follow the checks that an order which can rest has passed, and precede its execution. */
     public void recordAcceptedOrder(int isolatedId, Market market) {
         long setting = settings.getIsolatedSetting(isolatedId);
-        if (addsCollateralAccount(setting, market) && settings.getCollateralAccountCount() < MAX_COLLATERAL_ACCOUNTS) {
+        if (addsCollateralAccount(setting, market) && !isAtCollateralLimit(isolatedId)) {
             settings.setCollateralPriority(setting, MarketRecord.SEQUENCE.get(market.record) + 1);
         }
     }
 
-    /** Returns whether the next price could not release a top-up for a resting order, because too many other accounts have one. */
+    /** Returns whether a resting order may get no top-up, because too many isolated accounts of its owner or of all owners have one. */
     public boolean exceedsCollateralLimit(int isolatedId, Market market) {
         return addsCollateralAccount(settings.getIsolatedSetting(isolatedId), market)
-                && settings.getCollateralAccountCount() >= MAX_COLLATERAL_ACCOUNTS;
+                && isAtCollateralLimit(isolatedId);
+    }
+
+    private boolean isAtCollateralLimit(int isolatedId) {
+        return settings.getCollateralAccountCount() >= MAX_COLLATERAL_ACCOUNTS
+                || state.owners.countCollateralAccounts(settings.getHolderId(isolatedId))
+                        >= MAX_COLLATERAL_ACCOUNTS_PER_OWNER;
     }
 
     private boolean addsCollateralAccount(long setting, Market market) {
