@@ -418,6 +418,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
+    /** After an outage the risk scan waits for no market without open interest, and for no mark that was frozen before it. */
+    public boolean narrowsRiskScanPause() {
+        return version >= RulesVersion.V6;
+    }
+
     /** A haircut takes a holder's net gain, first that of the markets whose deficits are not covered. */
     public boolean ordersHaircutSources() {
         return version >= RulesVersion.V6;

@@ -111,11 +111,24 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"OPEN, 5", "HALTED, 5", "OPEN, " + RulesVersion.CURRENT, "HALTED, " + RulesVersion.CURRENT})
+    @CsvSource({"OPEN, 5", "HALTED, 5", "OPEN, " + RulesVersion.CURRENT})
     void marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod(MarketMode mode, int rulesVersion) {
         executor.setRulesVersion(rulesVersion);
         driver.administerExchange(Commands.encodeMarketMode(2, mode));
         driver.advanceTime(12_000);
+        driver.advanceTimeWithoutOutage(GRACE_MS - 1);
+        reportPrice(1, 70);
+        assertThat(driver.drainPendingWork()).isZero();
+        assertThat(driver.queryExchange().liquidationCount()).isZero();
+
+        driver.advanceTime(1);
+        assertThat(driver.queryExchange().bankruptcyCount()).isEqualTo(1);
+    }
+
+    @Test
+    void marketThatIsHaltedAfterTheOutageProtectsUntilTheEndOfTheGracePeriod() {
+        driver.advanceTime(12_000);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
         driver.advanceTimeWithoutOutage(GRACE_MS - 1);
         reportPrice(1, 70);
         assertThat(driver.drainPendingWork()).isZero();

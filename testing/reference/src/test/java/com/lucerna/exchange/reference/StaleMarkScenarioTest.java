@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.stream.IntStream;
@@ -103,6 +104,38 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
     void missingPriceOfAnotherMarketDelaysNoLiquidationOrHaircut() {
         executeTrade(1, A, B, 100, 100);
         executeTrade(2, C, D, 100, 100);
+        driver.advanceTime(7_000);
+        moveMark(1, 70);
+
+        assertThat(getCash(A)).as("cash of the bankrupt account").isZero();
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HALTED", "CANCEL_ONLY", "POST_ONLY"})
+    void markThatWasFrozenBeforeTheOutageDelaysNoLiquidationOrHaircut(MarketMode mode) {
+        executeTrade(2, C, D, 100, 100);
+        driver.administerExchange(Commands.encodeMarketMode(2, mode));
+
+        checkGapIsSettledDuringGracePeriod();
+    }
+
+    @Test
+    void marketWithOnlyStopsDelaysNoLiquidationOrHaircut() {
+        assertThat(placeOrder(C, Side.SELL, 1, 0, order -> {
+                            order.marketId = 2;
+                            order.isMarket = true;
+                            order.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+                            order.triggerPriceTicks = convertToTicks(90);
+                        })
+                        .status())
+                .isEqualTo(OrderStatus.UNTRIGGERED);
+
+        checkGapIsSettledDuringGracePeriod();
+    }
+
+    private void checkGapIsSettledDuringGracePeriod() {
+        executeTrade(1, A, B, 100, 100);
         driver.advanceTime(7_000);
         moveMark(1, 70);
 

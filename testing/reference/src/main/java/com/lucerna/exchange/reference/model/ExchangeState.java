@@ -222,7 +222,7 @@ final class ExchangeState {
     }
 
     /** Returns whether a report can still replace an outdated mark on which a position or a trigger depends. */
-    boolean awaitsReports() {
+    private boolean awaitsReports() {
         return markets.values().stream()
                 .filter(this::isOutdated)
                 .filter(market -> market.mode == MarketMode.OPEN

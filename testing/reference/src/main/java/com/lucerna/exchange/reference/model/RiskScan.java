@@ -61,11 +61,14 @@ final class RiskScan {
     }
 
     boolean hasPendingWork() {
-        return (phase != Phase.IDLE || state.isScanRequested) && !state.awaitsReports() && !hasOutdatedOpenInterest();
+        return (phase != Phase.IDLE || state.isScanRequested) && !state.pausesTriggers() && !hasOutdatedOpenInterest();
     }
 
     private boolean hasOutdatedOpenInterest() {
         return state.markets.values().stream()
+                .filter(market -> !state.hasRules(RulesVersion.V6)
+                        || market.mode == MarketMode.OPEN
+                        || market.precedesOutageEnd(market.markSourceTimeMs))
                 .anyMatch(market -> state.isOutdated(market) && state.computeOpenInterestLots(market) > 0);
     }
 
