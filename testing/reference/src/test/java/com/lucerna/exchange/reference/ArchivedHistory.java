@@ -291,7 +291,7 @@ final class ArchivedHistory implements AutoCloseable {
         }
     }
 
-    private HistoryIndexer createIndexer() {
+    HistoryIndexer createIndexer() {
         return new HistoryIndexer(
                 log,
                 () -> statePositions.stream()

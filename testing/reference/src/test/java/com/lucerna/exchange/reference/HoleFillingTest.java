@@ -30,4 +30,22 @@ final class HoleFillingTest {
             assertThat(history.readPage(0, HistoryQuery.TRADES).gaps()).isEmpty();
         }
     }
+
+    /** A handoff to new rules needs a restart of the archive, which then replays from its last snapshot. */
+    @Test
+    @ExpectedFailure(bug = "r6-k47-index-rebuild-refuses-reads", message = "the indexed position after the restart")
+    void completeIndexIsCurrentAfterARestart(@TempDir Path directory) throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, 400)) {
+            history.archiveEntries(0, history.getEntryCount());
+            history.indexer.onClose();
+
+            history.indexer = history.createIndexer();
+            history.indexer.requestPosition(history.getEntryCount());
+            history.indexer.doWork();
+
+            assertThat(history.indexer.getIndexedState().position())
+                    .as("the indexed position after the restart")
+                    .isEqualTo(history.getEntryCount());
+        }
+    }
 }

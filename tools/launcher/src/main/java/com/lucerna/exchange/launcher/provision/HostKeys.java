@@ -41,7 +41,7 @@ public final class HostKeys {
 
     /**
      * Returns the counterpart of {@link KeyDirectory#getNewOperatorMarker} outside {@code keys/}. A backup of the keys restores only that
-     * one. It holds the inode and creation time of its counterpart, which no copy of the directory keeps.
+     * one. It names the generated key, and the inode and creation time of its counterpart, which no copy of the directory keeps.
      */
     static Path getOriginMarker(Path deploymentDirectory, Node node) {
         return deploymentDirectory.resolve(node.getName() + ".log-not-created");
@@ -49,39 +49,40 @@ public final class HostKeys {
 
     /** Returns whether the signing key was generated in this directory, or a blank origin marker declares that it has never voted. */
     static boolean hasValidOriginMarker(Path deploymentDirectory, Node node) {
-        Path keyMarker = KeyDirectory.resolveDirectory(deploymentDirectory, node.getName())
-                .getNewOperatorMarker();
+        KeyDirectory keys = KeyDirectory.resolveDirectory(deploymentDirectory, node.getName());
         return DurableFiles.readStateText(getOriginMarker(deploymentDirectory, node))
-                .filter(text -> text.isBlank() || text.equals(readFileIdentity(keyMarker)))
+                .filter(text -> text.isBlank() || text.equals(describeOrigin(keys, readSigningKey(keys))))
                 .isPresent();
     }
 
     /** Omits the device number, which a reboot can change, and the change time, which the installer's chown does. */
-    private static String readFileIdentity(Path file) {
+    private static String describeOrigin(KeyDirectory keys, SigningKey signingKey) {
+        Path file = keys.getNewOperatorMarker();
         try {
-            return "inode=" + Files.getAttribute(file, "unix:ino") + " creation_time="
-                    + Files.getAttribute(file, "creationTime") + "\n";
+            return "verifying_key=" + signingKey.getVerifyingKey() + " inode=" + Files.getAttribute(file, "unix:ino")
+                    + " creation_time=" + Files.getAttribute(file, "creationTime") + "\n";
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read the attributes of " + file, exception);
         }
     }
 
+    private static SigningKey readSigningKey(KeyDirectory keys) {
+        return new SigningKey(SecretFiles.readSecret(keys.getSigningKeyFile()));
+    }
+
     private static String prepareSigningKey(Path deploymentDirectory, Node node, KeyDirectory keys) {
         if (!Files.exists(keys.getSigningKeyFile())) {
+            SigningKey signingKey = SigningKey.generateKey(new SecureRandom());
             DurableFiles.replaceFile(
                     keys.getNewOperatorMarker(),
                     "'lucerna host install' creates this operator's first log.\n",
                     DurableFiles.Access.PUBLIC);
             DurableFiles.replaceFile(
                     getOriginMarker(deploymentDirectory, node),
-                    readFileIdentity(keys.getNewOperatorMarker()),
+                    describeOrigin(keys, signingKey),
                     DurableFiles.Access.PUBLIC);
-            SecretFiles.writeSecret(
-                    keys.getSigningKeyFile(),
-                    SigningKey.generateKey(new SecureRandom()).getSeed());
+            SecretFiles.writeSecret(keys.getSigningKeyFile(), signingKey.getSeed());
         }
-        return new SigningKey(SecretFiles.readSecret(keys.getSigningKeyFile()))
-                .getVerifyingKey()
-                .toString();
+        return readSigningKey(keys).getVerifyingKey().toString();
     }
 }

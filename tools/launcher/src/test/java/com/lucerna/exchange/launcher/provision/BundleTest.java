@@ -520,6 +520,26 @@ class BundleTest {
         assertThat(dataDirectory).isNotEmptyDirectory();
     }
 
+    @Test
+    void keysRestoredOverGeneratedOnesCreateNoVoter() throws IOException {
+        String name = "operator-1-0";
+        Path host = directory.resolve(name);
+        Path backup = directory.resolve("backup");
+        installBundle(name);
+        copyDirectory(host.resolve("keys"), backup);
+        IoUtil.delete(host.toFile(), false);
+        HostKeys.generateKeys(host, Node.parseName(name));
+        try (Stream<Path> files = Files.walk(backup)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.write(host.resolve("keys").resolve(backup.relativize(file)), Files.readAllBytes(file));
+            }
+        }
+
+        installBundle(name);
+
+        assertThat(loadHost(name).getDataDirectory(name)).doesNotExist();
+    }
+
     /** The installation of another server on the same host sets the owner of every file. */
     @Test
     void renamedDirectoryWithChangedMetadataGetsItsFirstLog() throws IOException {

@@ -12,6 +12,6 @@ class FreePortsTest {
         List<Integer> firstPorts =
                 Stream.generate(FreePorts::findRange).limit(200).toList();
 
-        assertThat(firstPorts.subList(198, 200)).doesNotHaveDuplicates();
+        assertThat(firstPorts.subList(184, 200)).doesNotHaveDuplicates();
     }
 }
