@@ -13,4 +13,4 @@ On a slow disk [that never ended](r6-archive4-01-rebuild-never-ends-on-slow-disk
 
 **Rejected.** Indexing only the filled range would leave the gap's opening balances, imported fills and id times, and wrong candles and order times around it.
 
-**Test.** `HoleFillingTest.indexStaysCurrentWhileAnOldHoleIsFilled`, an expected failure. It covers only the fill.
+**Test.** `HoleFillingTest.indexStaysCurrentWhileAnOldHoleIsFilled` and `completeIndexIsCurrentAfterARestart`, expected failures. None covers the high rate.

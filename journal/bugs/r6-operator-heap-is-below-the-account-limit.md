@@ -11,4 +11,4 @@ At 2^26 accounts that is 3 GiB, and the default heap has 2 GiB.
 
 **Possible fix, not tried.** Drop the queued copy before a save, or derive the default from the limit. Two copies would still fill the heap.
 
-**Test.** `BalanceMemoryTest.defaultHeapHoldsTheBalancesOfAllAccountsWhileTheRegistryIsSlow` is an expected failure. It measures the reachable balances of 256 accounts, extrapolates, and compares with the systemd unit's `-Xmx`.
+**Test.** `BalanceMemoryTest.defaultHeapHoldsTheBalancesOfAllAccountsWhileTheRegistryIsSlow` is an expected failure. It measures the reachable balances of 256 accounts, extrapolates, and compares with three quarters of the systemd unit's `-Xmx`.

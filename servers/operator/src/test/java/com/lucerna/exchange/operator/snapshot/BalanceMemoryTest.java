@@ -42,7 +42,7 @@ final class BalanceMemoryTest {
 
         assertThat(peakBytes / ACCOUNT_COUNT * Limits.MAX_ACCOUNT_ID)
                 .as("the bytes of balances at accountCount=%d", Limits.MAX_ACCOUNT_ID)
-                .isLessThan(readDefaultHeapBytes());
+                .isLessThan(readDefaultHeapBytes() * 3 / 4);
     }
 
     private void saveBalances(SnapshotCluster cluster, SnapshotCluster.Node node, int epoch) {
