@@ -11,7 +11,7 @@ A model tester showed the same for an archive's `archive.toml` and `log/history-
 
 | File | When damaged |
 | --- | --- |
-| `archive-expected` | The archives need the whole history |
+| `archive-expected` | The archives need the whole history. [A checksum](r6-ops5-01-flipped-watermark-keeps-archives-lost.md) finds a changed digit |
 | `expired-before`, `truncated-from` | Position 1 |
 | `history-id` | The archive compares its log with the registry |
 | `restored.toml` | The gateway is no witness yet |

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  */
 public final class WatermarkFile {
     private static final Pattern FORMAT =
-            Pattern.compile("(?:(NONE|LOST) )?([0-9]{1,18}|" + Long.MAX_VALUE + ") ([0-9]{1,18}) [0-9]+ -?[0-9]+");
+            Pattern.compile("(?:(NONE|LOST) )?([0-9]{1,18}|" + Long.MAX_VALUE + ") ([0-9]{1,18}) [0-9]+ (-?[0-9]+)");
 
     private final Path file;
     private ArchiveWatermark savedWatermark = ArchiveWatermark.INITIAL;
@@ -26,7 +26,7 @@ public final class WatermarkFile {
     public ArchiveWatermark loadWatermark() {
         DurableFiles.readStateText(file).ifPresent(text -> {
             Matcher fields = FORMAT.matcher(text);
-            savedWatermark = fields.matches()
+            savedWatermark = fields.matches() && hasValidChecksum(text.substring(0, fields.start(4)), fields.group(4))
                     ? new ArchiveWatermark(
                             fields.group(1) == null ? ArchiveMode.EXPECTED : ArchiveMode.valueOf(fields.group(1)),
                             Long.parseLong(fields.group(2)),
@@ -41,12 +41,20 @@ public final class WatermarkFile {
     public void saveWatermark(ArchiveWatermark watermark) {
         if (!watermark.equals(savedWatermark)) {
             long nextPosition = watermark.position() + 1;
-            DurableFiles.replaceFile(
-                    file,
-                    (watermark.awaitsArchive() ? "" : watermark.mode() + " ") + watermark.startPosition() + " "
-                            + nextPosition + " " + Math.max(watermark.startPosition(), nextPosition) + " 0",
-                    DurableFiles.Access.PUBLIC);
+            String text = (watermark.awaitsArchive() ? "" : watermark.mode() + " ") + watermark.startPosition() + " "
+                    + nextPosition + " " + Math.max(watermark.startPosition(), nextPosition) + " ";
+            DurableFiles.replaceFile(file, text + encodeChecksum(text), DurableFiles.Access.PUBLIC);
             savedWatermark = watermark;
         }
+    }
+
+    /** Earlier releases accept no further field and need 0 in the last, so the checksum is that field's number of zeros. */
+    private static String encodeChecksum(String text) {
+        return "0".repeat(2 + text.chars().sum() % 256);
+    }
+
+    /** The last field of an earlier release has no leading zero, and no checksum. */
+    private static boolean hasValidChecksum(String text, String lastField) {
+        return !lastField.startsWith("00") || lastField.equals(encodeChecksum(text));
     }
 }

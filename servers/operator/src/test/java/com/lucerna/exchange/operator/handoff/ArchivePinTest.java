@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import com.lucerna.exchange.replication.state.ArchiveSlot;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterChunk;
@@ -310,6 +311,36 @@ class ArchivePinTest {
         pin.recordEpochEnd(70, 0);
         pin.recordReport(createReport(100, 80, 80));
         assertThat(pin.isUnarchived(1)).isTrue();
+    }
+
+    @Test
+    void noChangedBitOfTheFileYieldsAnotherWatermark() throws IOException {
+        Path file = directory.resolve("archive-expected");
+        for (ArchiveWatermark watermark : List.of(
+                new ArchiveWatermark(ArchiveMode.EXPECTED, 20, 1_234, 0),
+                new ArchiveWatermark(ArchiveMode.LOST, ArchiveWatermark.ANY_START, 1_234, 0))) {
+            new WatermarkFile(directory).saveWatermark(watermark);
+            assertThat(new WatermarkFile(directory).loadWatermark()).isEqualTo(watermark);
+            byte[] savedBytes = Files.readAllBytes(file);
+            for (int bitIndex = 0; bitIndex < savedBytes.length * Byte.SIZE; bitIndex++) {
+                byte[] damagedBytes = savedBytes.clone();
+                damagedBytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+                Files.write(file, damagedBytes);
+
+                assertThat(new WatermarkFile(directory).loadWatermark())
+                        .as("the watermark after a change of bitIndex=%d", bitIndex)
+                        .isIn(watermark, ArchiveWatermark.INITIAL.expectArchive());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20 1235 1235 0", "20 1235 20 3"})
+    void fileOfAnEarlierReleaseNeedsNoChecksum(String text) throws IOException {
+        Files.writeString(directory.resolve("archive-expected"), text);
+
+        assertThat(new WatermarkFile(directory).loadWatermark())
+                .isEqualTo(new ArchiveWatermark(ArchiveMode.EXPECTED, 20, 1_234, 0));
     }
 
     /** The restored cluster continues at position 41, and the archive still has the lost entries up to 100. */
