@@ -100,9 +100,7 @@ class ReplicatedRegistryTest {
     void replicaBehindThePrunedLogCopiesTheJournalAndVotes() {
         startAndFundVault();
         cluster.stopReplicas(2);
-        for (int count = 0; count < 30; count++) {
-            transferFunds(cluster.waitForLeader(0));
-        }
+        transferBeyondRetainedEntries();
         cluster.startReplicas(2);
         checkTransfers();
         cluster.stopReplicas(0, 1);
@@ -110,6 +108,78 @@ class ReplicatedRegistryTest {
         cluster.startReplicas(0);
 
         transferFunds(cluster.waitForLeader(0));
+    }
+
+    @Test
+    void replicaBehindThePrunedLogBecomesReadyWhileDepositsContinue() {
+        startAndFundVault();
+        cluster.stopReplicas(2);
+        transferBeyondRetainedEntries();
+
+        cluster.launchReplica(2);
+
+        cluster.waitUntil("replicaId=2 is ready", () -> {
+            long expectedNumber = ++requestId;
+            assertThat(cluster.waitForLeader(0)
+                            .fundAccounts(createFunding(expectedNumber))
+                            .lastDepositNumber())
+                    .isEqualTo(expectedNumber);
+            return cluster.getStored(2).isReady();
+        });
+        checkTransfers();
+    }
+
+    /** Commits more records than the Raft log retains. */
+    private void transferBeyondRetainedEntries() {
+        for (int count = 0; count < 30; count++) {
+            transferFunds(cluster.waitForLeader(0));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5})
+    void servesAfterTwoReplicasHaveLostOnlyTheirJournals(int missedTransferCount) throws IOException {
+        startAndFundVault();
+        transferBeyondRetainedEntries();
+        checkTransfers();
+        cluster.stopReplicas(2);
+        for (int count = 0; count < missedTransferCount; count++) {
+            transferFunds(cluster.waitForLeader(0));
+        }
+        cluster.stopReplicas(0, 1);
+        Files.delete(cluster.getJournalFile(0));
+        Files.delete(cluster.getJournalFile(1));
+
+        cluster.startReplicas(0, 1, 2);
+
+        checkTransfers();
+    }
+
+    @Test
+    void replicaWhoseLeaderStopsDuringTheCopyFormsAMajorityWithIt() throws SQLException {
+        startAndFundVault();
+        checkTransfers();
+        cluster.stopReplicas(2);
+        transferBeyondRetainedEntries();
+        try (var connection = DriverManager.getConnection("jdbc:sqlite:" + cluster.getJournalFile(2));
+                var statement = connection.createStatement()) {
+            // The write lock delays the end of the copy until the leader has stopped.
+            statement.executeUpdate("BEGIN IMMEDIATE");
+            cluster.launchReplica(2);
+            cluster.waitUntil("replicaId=2 imports entries", ReplicatedRegistryTest::isImportingEntries);
+            cluster.stopReplicas(0, 1);
+        }
+        cluster.waitUntil("the import has ended", () -> !isImportingEntries());
+
+        cluster.startReplicas(0);
+
+        transferFunds(cluster.waitForLeader(0));
+    }
+
+    private static boolean isImportingEntries() {
+        return Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .anyMatch(frame -> frame.getMethodName().equals("importEntries"));
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,12 @@ final class RecordApplier {
     /** A follower that lags by fewer entries catches up from the log. */
     private static final int RETAINED_ENTRY_COUNT = 64;
 
+    /**
+     * A follower that has copied the journal can continue only if the leader's base index has not changed during the copy. This
+     * timeout bounds the log if a connected follower stores nothing.
+     */
+    private static final long PRUNE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long VERIFY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
     /** Raft does not notice a stalled write to the journal, because the log has no pending write meanwhile. */
     private static final long MIN_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -40,6 +47,7 @@ final class RecordApplier {
     private final LogReader reader;
     private final JournalStateMachine machine;
     private final Executor executor;
+    private final LongPredicate hasFollowerBehind;
     private final List<ByteBuffer> record = new ArrayList<>();
 
     /** The index of the first chunk in {@link #record}, or 0 if that was pruned. */
@@ -48,18 +56,25 @@ final class RecordApplier {
     private long lastRecordIndex;
     private long readIndex;
     private long verifiedIndex;
+    private long requiredSnapshotTerm;
     private boolean isIntact;
-    private long taskStartNs = System.nanoTime() - VERIFY_INTERVAL_NS;
+    private long taskStartNs;
+
+    /** The start of the last copy or verification. Applied records must not postpone the next one. */
+    private long checkStartNs = System.nanoTime() - VERIFY_INTERVAL_NS;
 
     private long stallTimeoutNs;
+    private long lastPruneNs = System.nanoTime();
 
     /** The call in progress. Its result runs on the log's thread. */
     private @Nullable CompletableFuture<Runnable> task;
 
-    RecordApplier(RaftNode raft, RaftLog log, JournalStateMachine machine, Executor executor) {
+    /** {@code hasFollowerBehind} tells whether this replica leads a connected follower that lacks the entry at an index. */
+    RecordApplier(RaftNode raft, RaftLog log, JournalStateMachine machine, LongPredicate hasFollowerBehind, Executor executor) {
         this.raft = raft;
         this.log = log;
         this.machine = machine;
+        this.hasFollowerBehind = hasFollowerBehind;
         this.executor = executor;
         reader = log.openReader();
     }
@@ -81,6 +96,11 @@ final class RecordApplier {
         verifiedIndex = 0;
     }
 
+    /** Sets the term of the entry at {@link RaftNode#getRequiredSnapshotIndex()}. */
+    void setRequiredSnapshotTerm(long term) {
+        requiredSnapshotTerm = term;
+    }
+
     void applyRecords() {
         if (task != null) {
             if (!task.isDone()) {
@@ -89,10 +109,10 @@ final class RecordApplier {
             task.join().run();
             task = null;
         }
-        boolean isTimerDue = System.nanoTime() - taskStartNs >= VERIFY_INTERVAL_NS;
+        boolean isTimerDue = System.nanoTime() - checkStartNs >= VERIFY_INTERVAL_NS;
         if (raft.getRequiredSnapshotIndex() > 0 && raft.getLeaderId() != RaftNode.NO_NODE) {
             if (isTimerDue) {
-                startCopy(raft.getRequiredSnapshotIndex(), raft.getLeaderId());
+                startCopy(raft.getRequiredSnapshotIndex(), requiredSnapshotTerm, raft.getLeaderId());
             }
             return;
         }
@@ -141,26 +161,35 @@ final class RecordApplier {
         }
     }
 
-    private void startCopy(long snapshotIndex, int leaderId) {
+    private void startCopy(long snapshotIndex, long snapshotTerm, int leaderId) {
         isIntact = false;
+        checkStartNs = System.nanoTime();
         startTask(() -> machine.copyJournal(leaderId), isCopied -> {
             if (isCopied) {
-                // The leader's next request supplies the term of that entry.
-                raft.onSnapshotInstalled(snapshotIndex, 0);
+                raft.onSnapshotInstalled(snapshotIndex, snapshotTerm);
             }
         });
     }
 
     private void startVerification(long index, int leaderId) {
+        checkStartNs = System.nanoTime();
         startTask(() -> machine.verifyOrRepair(leaderId), isVerified -> {
             isIntact = isVerified;
             if (!isVerified) {
                 replayLog();
             } else if (readIndex == index) {
                 verifiedIndex = index;
-                log.prunePrefix(Math.max(log.getBaseIndex(), lastRecordIndex - RETAINED_ENTRY_COUNT));
+                pruneLog(lastRecordIndex - RETAINED_ENTRY_COUNT);
             }
         });
+    }
+
+    private void pruneLog(long index) {
+        long nowNs = System.nanoTime();
+        if (index > log.getBaseIndex() && (!hasFollowerBehind.test(index) || nowNs - lastPruneNs >= PRUNE_TIMEOUT_NS)) {
+            log.prunePrefix(index);
+            lastPruneNs = nowNs;
+        }
     }
 
     private void startTask(BooleanSupplier call, Consumer<Boolean> resultHandler) {

@@ -8,6 +8,8 @@ import com.lucerna.exchange.consensus.RaftCore;
 import com.lucerna.exchange.consensus.RaftListener;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
+import com.lucerna.exchange.consensus.codec.MessageHeaderDecoder;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -21,9 +23,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -79,6 +83,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     /** Has one element for each request in progress. */
     private final Queue<PeerIdentity> waitingOperators = new ConcurrentLinkedQueue<>();
 
+    private final Set<Integer> connectedPeerIds = new HashSet<>();
     private final SegmentedLog log;
     private final ReplicaLinks links;
     private final RaftNode raft;
@@ -119,6 +124,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
                 raft,
                 log,
                 machine,
+                this::hasFollowerBehind,
                 task -> executor.execute(() -> {
                     task.run();
                     loop.wake();
@@ -256,6 +262,11 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         }
     }
 
+    private boolean hasFollowerBehind(long index) {
+        return raft.getRole() == RaftRole.LEADER
+                && connectedPeerIds.stream().anyMatch(peerId -> raft.getMatchIndex(peerId) < index);
+    }
+
     private void transferToPreferredLeader(long nowNs) {
         if (leaderTerm == Replication.NO_TERM || nowNs - nextTransferNs < 0) {
             return;
@@ -273,6 +284,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
 
     @Override
     public void onLinkOpened(int peerId) {
+        connectedPeerIds.add(peerId);
         probes.sendFirstProbe(peerId);
         raft.onLinkOpened(peerId);
     }
@@ -286,11 +298,29 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     public void onMessage(int peerId, DirectBuffer buffer, int offset, int length) {
         if (!probes.handleMessage(peerId, buffer, offset, length)) {
             raft.onMessage(peerId, buffer, offset, length);
+            if (raft.getRequiredSnapshotIndex() > 0) {
+                recordSnapshotTerm(buffer, offset);
+            }
+        }
+    }
+
+    /**
+     * The journal stores no Raft terms, so the term comes from the request that requires the snapshot. A follower whose base has
+     * another term rejects a restarted leader until that has committed an entry without it.
+     */
+    private void recordSnapshotTerm(DirectBuffer buffer, int offset) {
+        var header = new MessageHeaderDecoder().wrap(buffer, offset);
+        if (header.templateId() == AppendRequestDecoder.TEMPLATE_ID) {
+            var request = new AppendRequestDecoder().wrapAndApplyHeader(buffer, offset, header);
+            if (request.term() == raft.getTerm() && request.previousIndex() == raft.getRequiredSnapshotIndex()) {
+                applier.setRequiredSnapshotTerm(request.previousTerm());
+            }
         }
     }
 
     @Override
     public void onLinkClosed(int peerId) {
+        connectedPeerIds.remove(peerId);
         probes.setPriority(peerId, TermProbes.UNELECTABLE);
         raft.onLinkClosed(peerId);
     }
