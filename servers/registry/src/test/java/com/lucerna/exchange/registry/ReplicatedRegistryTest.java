@@ -163,8 +163,8 @@ class ReplicatedRegistryTest {
         transferBeyondRetainedEntries();
         try (var connection = DriverManager.getConnection("jdbc:sqlite:" + cluster.getJournalFile(2));
                 var statement = connection.createStatement()) {
-            // The write lock delays the end of the copy until the leader has stopped.
-            statement.executeUpdate("BEGIN IMMEDIATE");
+            // The read lock delays the commit of the copy until the leader has stopped.
+            statement.executeUpdate("BEGIN; SELECT count(*) FROM entries");
             cluster.launchReplica(2);
             cluster.waitUntil("replicaId=2 imports entries", ReplicatedRegistryTest::isImportingEntries);
             cluster.stopReplicas(0, 1);

@@ -70,7 +70,12 @@ final class RecordApplier {
     private @Nullable CompletableFuture<Runnable> task;
 
     /** {@code hasFollowerBehind} tells whether this replica leads a connected follower that lacks the entry at an index. */
-    RecordApplier(RaftNode raft, RaftLog log, JournalStateMachine machine, LongPredicate hasFollowerBehind, Executor executor) {
+    RecordApplier(
+            RaftNode raft,
+            RaftLog log,
+            JournalStateMachine machine,
+            LongPredicate hasFollowerBehind,
+            Executor executor) {
         this.raft = raft;
         this.log = log;
         this.machine = machine;
