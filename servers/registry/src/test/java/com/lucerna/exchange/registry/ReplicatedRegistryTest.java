@@ -183,6 +183,39 @@ class ReplicatedRegistryTest {
     }
 
     @Test
+    void catchesUpADiskFromBeforeAllLogsWereReplaced() throws IOException {
+        startAndFundVault();
+        cluster.stopReplicas(2);
+        transferBeyondRetainedEntries();
+        transferBeyondRetainedEntries();
+        cluster.startReplicas(2);
+        checkTransfers();
+        cluster.stopReplicas(0, 1, 2);
+        Runnable rollback = cluster.saveDisk(2);
+        IntStream.range(0, 3).forEach(this::deleteLog);
+        cluster.startReplicas(0, 1, 2);
+        checkTransfers();
+        cluster.stopReplicas(2);
+        rollback.run();
+
+        cluster.launchReplica(2);
+
+        checkTransfers();
+        cluster.waitUntil("replicaId=2 is ready", cluster.getStored(2)::isReady);
+        cluster.stopReplicas(1);
+        transferFunds(cluster.waitForLeader(0));
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    private void deleteLog(int id) {
+        IoUtil.delete(
+                cluster.getDataDirectory(id)
+                        .resolve(RaftJournal.LOG_DIRECTORY_NAME)
+                        .toFile(),
+                false);
+    }
+
+    @Test
     void replicasBehindASnapshotCatchUpAndTakeItBackFromAnOperator() throws IOException {
         startAndFundVault();
         checkTransfers();
@@ -480,13 +513,8 @@ class ReplicatedRegistryTest {
 
     private void startTwoReplicasWithoutLogsAndOneThatIsBehind() {
         stopReplicasWithTheFirstBehind();
-        for (int id = 1; id <= 2; id++) {
-            IoUtil.delete(
-                    cluster.getDataDirectory(id)
-                            .resolve(RaftJournal.LOG_DIRECTORY_NAME)
-                            .toFile(),
-                    false);
-        }
+        deleteLog(1);
+        deleteLog(2);
 
         IntStream.range(0, 3).forEach(cluster::launchReplica);
     }

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The journal of one of three replicas. Reads are local, and an append goes through the Raft log. */
 public final class RaftJournal implements Journal, Replication {
@@ -38,7 +39,7 @@ public final class RaftJournal implements Journal, Replication {
     private final FileJournal local;
     private final JournalStateMachine machine;
 
-    /** Null until this replica has joined the others. */
+    /** Null until this replica has joined the others, and while it replaces an obsolete log. */
     private volatile @Nullable ReplicaAgent agent;
 
     private RaftJournal(Deployment deployment, int replicaId, Path logDirectory, FileJournal local) {
@@ -79,7 +80,16 @@ public final class RaftJournal implements Journal, Replication {
         ReplicaAgent running = agent;
         if (running != null) {
             running.checkRunning();
-            return;
+            if (!running.isLogObsolete()) {
+                return;
+            }
+            LoggerFactory.getLogger(RaftJournal.class)
+                    .warn(
+                            "replacing logDirectory={}, whose pruned entries conflict with the leader's log",
+                            logDirectory);
+            running.close();
+            agent = null;
+            ReplicaAgent.deleteLog(logDirectory);
         }
         if (Files.notExists(logDirectory) || !ReplicaAgent.hasIntactLog(logDirectory)) {
             if (!machine.copyCommittedEntries()) {

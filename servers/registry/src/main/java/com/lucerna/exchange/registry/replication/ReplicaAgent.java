@@ -83,6 +83,8 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     /** Has one element for each request in progress. */
     private final Queue<PeerIdentity> waitingOperators = new ConcurrentLinkedQueue<>();
 
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final AppendRequestDecoder appendRequest = new AppendRequestDecoder();
     private final Set<Integer> connectedPeerIds = new HashSet<>();
     private final SegmentedLog log;
     private final ReplicaLinks links;
@@ -96,6 +98,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     private volatile long leaderTerm = Replication.NO_TERM;
     private volatile boolean isReady;
     private volatile boolean hasTables;
+    private volatile boolean isLogObsolete;
 
     /** Starts the threads. {@code logDirectory} must hold an intact log. */
     ReplicaAgent(
@@ -141,8 +144,12 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         }
     }
 
-    static void replaceLog(Path directory) {
+    static void deleteLog(Path directory) {
         IoUtil.delete(directory.toFile(), /* ignoreFailures= */ false);
+    }
+
+    static void replaceLog(Path directory) {
+        deleteLog(directory);
         SegmentedLog.format(new DirectVolume(directory), LOG_SETTINGS);
     }
 
@@ -169,6 +176,14 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
 
     boolean isReady() {
         return isReady && !termination.isDone();
+    }
+
+    /**
+     * Returns whether the leader's log conflicts with the pruned part of this one, because the other replicas' logs were replaced or
+     * rolled back. This log can then accept none of the leader's entries.
+     */
+    boolean isLogObsolete() {
+        return isLogObsolete;
     }
 
     /** Throws if a thread has failed, after which the process must stop. */
@@ -218,7 +233,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
             command.run();
         }
         applier.applyRecords();
-        raft.setElectable(applier.isHealthy());
+        raft.setElectable(applier.isHealthy() && !isLogObsolete);
         contactTimesNs
                 .entrySet()
                 .removeIf(contact -> !waitingOperators.contains(contact.getKey())
@@ -298,23 +313,24 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
     public void onMessage(int peerId, DirectBuffer buffer, int offset, int length) {
         if (!probes.handleMessage(peerId, buffer, offset, length)) {
             raft.onMessage(peerId, buffer, offset, length);
-            if (raft.getRequiredSnapshotIndex() > 0) {
-                recordSnapshotTerm(buffer, offset);
+            if (header.wrap(buffer, offset).templateId() == AppendRequestDecoder.TEMPLATE_ID
+                    && appendRequest.wrapAndApplyHeader(buffer, offset, header).term() == raft.getTerm()) {
+                recordLeaderEntry(appendRequest.previousIndex(), appendRequest.previousTerm());
             }
         }
     }
 
-    /**
-     * The journal stores no Raft terms, so the term comes from the request that requires the snapshot. A follower whose base has
-     * another term rejects a restarted leader until that has committed an entry without it.
-     */
-    private void recordSnapshotTerm(DirectBuffer buffer, int offset) {
-        var header = new MessageHeaderDecoder().wrap(buffer, offset);
-        if (header.templateId() == AppendRequestDecoder.TEMPLATE_ID) {
-            var request = new AppendRequestDecoder().wrapAndApplyHeader(buffer, offset, header);
-            if (request.term() == raft.getTerm() && request.previousIndex() == raft.getRequiredSnapshotIndex()) {
-                applier.setRequiredSnapshotTerm(request.previousTerm());
-            }
+    /** Records that the current leader's log has an entry of {@code term} at {@code index}. */
+    private void recordLeaderEntry(long index, long term) {
+        // The journal stores no terms, and a base with a wrong term rejects a restarted leader that has committed
+        // nothing yet.
+        if (index == raft.getRequiredSnapshotIndex()) {
+            applier.setRequiredSnapshotTerm(term);
+        }
+        // Terms never decrease within a log. Earlier releases stored 0 for an unknown term.
+        long baseTerm = log.getTerm(log.getBaseIndex());
+        if (index < log.getBaseIndex() && baseTerm > 0 && term > baseTerm) {
+            isLogObsolete = true;
         }
     }
 
