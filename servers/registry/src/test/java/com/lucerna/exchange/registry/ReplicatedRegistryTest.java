@@ -207,6 +207,30 @@ class ReplicatedRegistryTest {
         assertThat(cluster.fatalErrors).isEmpty();
     }
 
+    @Test
+    void deletesALogWhoseBaseConflictsWithALeaderThatCannotCommit() throws IOException {
+        startAndFundVault();
+        cluster.stopReplicas(2);
+        transferBeyondRetainedEntries();
+        cluster.startReplicas(2);
+        checkTransfers();
+        cluster.stopReplicas(0, 1, 2);
+        Runnable rollback = cluster.saveDisk(2);
+        IntStream.range(0, 3).forEach(this::deleteLog);
+        cluster.startReplicas(0, 1, 2);
+        transferBeyondRetainedEntries();
+        cluster.stopReplicas(0, 1, 2);
+        rollback.run();
+
+        cluster.launchReplica(0);
+        cluster.launchReplica(2);
+
+        Path logDirectory = cluster.getDataDirectory(2).resolve(RaftJournal.LOG_DIRECTORY_NAME);
+        cluster.waitUntil("replicaId=2 has deleted its log", () -> Files.notExists(logDirectory));
+        cluster.startReplicas(1);
+        checkTransfers();
+    }
+
     private void deleteLog(int id) {
         IoUtil.delete(
                 cluster.getDataDirectory(id)

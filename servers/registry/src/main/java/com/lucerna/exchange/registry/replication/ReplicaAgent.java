@@ -329,7 +329,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         }
         // Terms never decrease within a log. Earlier releases stored 0 for an unknown term.
         long baseTerm = log.getTerm(log.getBaseIndex());
-        if (index < log.getBaseIndex() && baseTerm > 0 && term > baseTerm) {
+        if (index <= log.getBaseIndex() && baseTerm > 0 && term > baseTerm) {
             isLogObsolete = true;
         }
     }
