@@ -47,7 +47,7 @@ A model tester read the proofs. They show that these wishes conflict, and not th
 
 - The first and the fourth hold.
 - The second shows only that a haircut must be collected at once. A refund would serve both wishes, so the kept haircut is unbuilt work.
-- The third holds for stops. For the scan it needs a report that can still change the outcome. No report moves a halted mark, and a market without open interest is in nobody's equity, yet each paused the scan for about 28 s on real processes. Those delays [are fixed](bugs/r6-k13-missing-price-delays-all-stops.md), unless the halt follows the outage: a reopening then changes the outcome as a report would.
+- The third holds for stops. For the scan it needs a report that can still change the outcome. No report moves a halted mark, and a market without open interest is in nobody's equity, yet each paused the scan for about 28 s on real processes. The second delay [is fixed](bugs/r6-k13-missing-price-delays-all-stops.md). The first stays, because a reopening changes the outcome as a report would.
 
 A deferral for hedges remained at first, and this file called it the longest that is safe. [That was wrong](bugs/r6-money3-01-deferred-hedge-draws-fund-without-gap.md): the live and the stale positions each move once before the account is flat,
 so only the whole maintenance margin covers both. No deferral is left, and no close may spend the stale positions' maintenance margin.

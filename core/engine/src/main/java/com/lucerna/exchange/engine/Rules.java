@@ -418,7 +418,7 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
-    /** After an outage the risk scan waits for no market without open interest, and for no mark that was frozen before it. */
+    /** After an outage the risk scan waits for no market without open interest. */
     public boolean narrowsRiskScanPause() {
         return version >= RulesVersion.V6;
     }

@@ -111,7 +111,7 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
-    @CsvSource({"OPEN, 5", "HALTED, 5", "OPEN, " + RulesVersion.CURRENT})
+    @CsvSource({"OPEN, 5", "HALTED, 5", "OPEN, " + RulesVersion.CURRENT, "HALTED, " + RulesVersion.CURRENT})
     void marketWithoutAPriceProtectsOnlyUntilTheEndOfTheGracePeriod(MarketMode mode, int rulesVersion) {
         executor.setRulesVersion(rulesVersion);
         driver.administerExchange(Commands.encodeMarketMode(2, mode));

@@ -111,15 +111,6 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
         assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 2_000));
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"HALTED", "CANCEL_ONLY", "POST_ONLY"})
-    void markThatWasFrozenBeforeTheOutageDelaysNoLiquidationOrHaircut(MarketMode mode) {
-        executeTrade(2, C, D, 100, 100);
-        driver.administerExchange(Commands.encodeMarketMode(2, mode));
-
-        checkGapIsSettledDuringGracePeriod();
-    }
-
     @Test
     void marketWithOnlyStopsDelaysNoLiquidationOrHaircut() {
         assertThat(placeOrder(C, Side.SELL, 1, 0, order -> {
@@ -131,10 +122,6 @@ final class StaleMarkScenarioTest extends ScenarioSupport {
                         .status())
                 .isEqualTo(OrderStatus.UNTRIGGERED);
 
-        checkGapIsSettledDuringGracePeriod();
-    }
-
-    private void checkGapIsSettledDuringGracePeriod() {
         executeTrade(1, A, B, 100, 100);
         driver.advanceTime(7_000);
         moveMark(1, 70);

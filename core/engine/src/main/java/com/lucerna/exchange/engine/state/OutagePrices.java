@@ -92,21 +92,13 @@ public final class OutagePrices {
                 && hasOutdatedMarket(state, market -> awaitsReport(state, market));
     }
 
+    /** The risk scan waits for the positions at an outdated mark, also a frozen one. Before rules version 6 it waits for those reports too. */
     public static boolean pausesRiskScan(ExchangeState state) {
-        return isProtectionActive(state) && hasOutdatedMarket(state, market -> delaysRiskScan(state, market));
-    }
-
-    /**
-     * Returns whether the risk scan waits for {@code market}, whose mark is outdated. A mark that was frozen before the outage would be the
-     * same without it. A market that was halted after the outage counts, because its reopening can replace the mark.
-     */
-    private static boolean delaysRiskScan(ExchangeState state, Market market) {
-        if (!state.getRules().narrowsRiskScanPause()) {
-            return market.hasOpenInterest() || awaitsReport(state, market);
-        }
-        return market.hasOpenInterest()
-                && (market.hasMode(MarketMode.OPEN)
-                        || market.precedesOutageEnd(MarketRecord.MARK_SOURCE_TIME_MS.get(market.record)));
+        return isProtectionActive(state)
+                && hasOutdatedMarket(
+                        state,
+                        market -> market.hasOpenInterest()
+                                || (!state.getRules().narrowsRiskScanPause() && awaitsReport(state, market)));
     }
 
     /** Returns false only if no mark is outdated, and none can become so before the next outage. */

@@ -66,9 +66,6 @@ final class RiskScan {
 
     private boolean hasOutdatedOpenInterest() {
         return state.markets.values().stream()
-                .filter(market -> !state.hasRules(RulesVersion.V6)
-                        || market.mode == MarketMode.OPEN
-                        || market.precedesOutageEnd(market.markSourceTimeMs))
                 .anyMatch(market -> state.isOutdated(market) && state.computeOpenInterestLots(market) > 0);
     }
 

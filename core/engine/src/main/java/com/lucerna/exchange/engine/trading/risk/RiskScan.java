@@ -91,7 +91,7 @@ public final class RiskScan {
     }
 
     /**
-     * The whole scan pauses while an outage has left a position with an outdated mark: all accounts share the fund, the haircut and the
+     * The whole scan pauses while any position has an outdated mark: all accounts share the fund, the haircut and the
      * deleveraging queues, so the outcome for one depends on the equity of the others.
      */
     public boolean hasWork() {
