@@ -20,7 +20,11 @@ public enum ReturnLoss {
     CLAIM_COVERS(
             3,
             RulesVersion.V6,
-            "the separate cover of each open insurance claim, so that it can pay another market's gap beyond the cap");
+            "the separate cover of each open insurance claim, so that it can pay another market's gap beyond the cap"),
+    ORDER_COLLATERAL(
+            4,
+            RulesVersion.V6,
+            "the release of isolated orders' collateral before the next price, so that a gap can take all of it");
 
     /** Operators of two releases report masks, so an index never changes. */
     private final int bitIndex;

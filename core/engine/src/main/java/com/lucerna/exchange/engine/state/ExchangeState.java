@@ -121,7 +121,8 @@ public final class ExchangeState implements Cloneable {
         return ReturnLoss.PERMANENT_TRANSFER_IDS.toMask(idempotency.hasPermanentEntries())
                 | ReturnLoss.RECENT_TRANSFER_IDS.toMask(idempotency.hasTransfers())
                 | ReturnLoss.INSURANCE_DRAWS.toMask(InsuranceDraws.computeTotal(this) > 0 || hasClaims)
-                | ReturnLoss.CLAIM_COVERS.toMask(hasClaims);
+                | ReturnLoss.CLAIM_COVERS.toMask(hasClaims)
+                | ReturnLoss.ORDER_COLLATERAL.toMask(marginSettings.getCollateralAccountCount() > 0);
     }
 
     /** Returns the earliest rules version to which the state can be converted. */
