@@ -2,12 +2,17 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.OrderRequest;
@@ -52,6 +57,24 @@ final class SilentGatewayScenarioTest extends ScenarioSupport {
         sendDuringSilence(gatewayIndex, durationMs, createOrder(Side.BUY, 1, 104));
 
         assertThat(getPositionLots(A)).isEqualTo(-1);
+    }
+
+    @ParameterizedTest(name = "durationMs={0} newGraceMs={1}")
+    @CsvSource({"749, 500, -1", "750, 1000, 0"})
+    void gracePeriodAtTheInputAppliesToTheWholeBatch(int durationMs, int newGraceMs, long expectedLots) {
+        EncodedMessage setGrace =
+                EncodedMessage.encodeMessage(new SetDisconnectGraceEncoder(), command -> command.graceMs(newGraceMs));
+        EncodedMessage administration = Commands.encodeAdminister(
+                driver.queryExchange().adminSequence() + 1, EncodedMessage.joinList(List.of(setGrace)));
+
+        driver.executeInputs(
+                Inputs.encodeSilentGateway(0, durationMs),
+                driver.encodeNextRequests(Limits.ADMIN_KEY_ID, List.of(administration)),
+                driver.encodeNextRequests(
+                        B, List.of(createOrder(Side.BUY, 1, 104).encodeCommand())));
+
+        assertThat(takeMessages(ResultDecoder.class)).allMatch(result -> result.code() == ResultCode.OK);
+        assertThat(getPositionLots(A)).isEqualTo(expectedLots);
     }
 
     @Test

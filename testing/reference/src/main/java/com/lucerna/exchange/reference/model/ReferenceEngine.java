@@ -159,7 +159,8 @@ public final class ReferenceEngine implements BatchExecutor {
                 }
                 case ShardLostInputDecoder input ->
                     sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
-                case SilentGatewaysInputDecoder input -> state.silentGateways = input;
+                case SilentGatewaysInputDecoder input ->
+                    state.silentGateways = input.durationMs() >= state.disconnectGraceMs ? input : null;
                 case MemoryPressureInputDecoder _ -> state.hasMemoryPressure = true;
                 case DepositInputDecoder input -> ledger.creditDeposit(input);
                 case OwnerDepositInputDecoder input -> signedRequests.creditDeposit(input, message);

@@ -50,7 +50,6 @@ final class Session {
         var silence = state.silentGateways;
         int gatewayIndex = shardId / 16;
         return silence != null
-                && silence.durationMs() >= state.disconnectGraceMs
                 && gatewayIndex < 256
                 && (silence.gatewayMask(gatewayIndex / 8) & (1 << (gatewayIndex % 8))) != 0
                 && isConnected
