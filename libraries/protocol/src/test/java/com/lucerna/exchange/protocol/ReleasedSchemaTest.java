@@ -27,7 +27,7 @@ import uk.co.real_logic.sbe.xml.XmlSchemaParser;
  * {@code -Dlucerna.recordSchema} records the latest version, for its release.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3, 4})
+@ValueSource(ints = {1, 2, 3, 4, 5})
 final class ReleasedSchemaTest {
     private final Set<String> lines = new TreeSet<>();
 

@@ -47,7 +47,7 @@ class RecordedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3, RulesVersion.V4, RulesVersion.V5})
+    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3, RulesVersion.V4, RulesVersion.V5, RulesVersion.V6})
     void replaysToTheRegisteredDigestsAndPaysTheRecordedWithdrawal(int rulesVersion, @TempDir Path recording)
             throws IOException {
         extractArchive(rulesVersion, recording);
