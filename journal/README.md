@@ -12,12 +12,15 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | open | An abandoned history with two declarations outranks the new one |
 | [r6-cluster4-02-short-account-replay-delays-results](bugs/r6-cluster4-02-short-account-replay-delays-results.md) | open | An `ACCOUNT` replay of under 131,072 events can delay results |
 | [r6-engine-lead-08-trimming-has-no-budget](bugs/r6-engine-lead-08-trimming-has-no-budget.md) | open | Removals of reduce-only and tied orders have no budget |
+| [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | open | A return to earlier rules forgets transfer ids |
+| [r6-engine5-01-return-exposes-order-collateral](bugs/r6-engine5-01-return-exposes-order-collateral.md) | open | A return to rules version 5 lets a gap take an order's collateral |
 | [r6-k04-stale-mark-liquidates-hedged-account](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | open | A mark from before an outage liquidates a hedged account |
 | [r6-k07-deposit-repeats-after-accept-loss](bugs/r6-k07-deposit-repeats-after-accept-loss.md) | open | A deposit executed twice after `registry --accept-loss` |
 | [r6-k11-late-retry-moves-cash-again](bugs/r6-k11-late-retry-moves-cash-again.md) | open | A withdrawal or transfer executes again after 10 minutes |
 | [r6-k13-missing-price-delays-all-stops](bugs/r6-k13-missing-price-delays-all-stops.md) | open | One missing price delays all markets' stops |
 | [r6-k14-fast-clock-fires-dead-man-switch](bugs/r6-k14-fast-clock-fires-dead-man-switch.md) | open | One fast clock of two fires a dead-man switch early |
 | [r6-k15-stop-misses-price-within-batch](bugs/r6-k15-stop-misses-price-within-batch.md) | open | A stop misses a price that returns within one batch |
+| [r6-k17-unchecked-replay-tail](bugs/r6-k17-unchecked-replay-tail.md) | open | A replay that differs in the last 20 ms is served while the releasing gateway is down |
 | [r6-k22-resent-cancel-reports-failure](bugs/r6-k22-resent-cancel-reports-failure.md) | open | A resent cancel reports -2011 although it cancelled the order |
 | [r6-k26-ccxt-differences](bugs/r6-k26-ccxt-differences.md) | open | CCXT misses rows, merges liquidations and overstates the maintenance margin |
 | [r6-k30-exception-outside-a-request](bugs/r6-k30-exception-outside-a-request.md) | open | An engine exception outside a request stops trading until a new build |
@@ -25,31 +28,30 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k32-restarted-majority-awaits-missing-gateway](bugs/r6-k32-restarted-majority-awaits-missing-gateway.md) | open | A restarted majority waits for a missing gateway |
 | [r6-k33-excluded-gateway-cannot-serve-alone](bugs/r6-k33-excluded-gateway-cannot-serve-alone.md) | open | An excluded gateway refuses orders while it is the only one that runs |
 | [r6-k36-handoff-aborts-on-busy-cpus](bugs/r6-k36-handoff-aborts-on-busy-cpus.md) | open | A handoff aborts on busy CPUs |
-| [r6-k39-descriptor-limit-leaves-clients-waiting](bugs/r6-k39-descriptor-limit-leaves-clients-waiting.md) | open | At a gateway's limit of open files, new clients wait without an answer |
 | [r6-k41-reconnect-storm](bugs/r6-k41-reconnect-storm.md) | open | A reconnect storm takes over 10 s and harms other clients |
 | [r6-k45-trader-blocks-return-to-rules-4](bugs/r6-k45-trader-blocks-return-to-rules-4.md) | open | Any trader can block a return to rules version 4 |
 | [r6-k46-journal-is-never-truncated](bugs/r6-k46-journal-is-never-truncated.md) | open | The registry's journal was never truncated |
 | [r6-k47-index-rebuild-refuses-reads](bugs/r6-k47-index-rebuild-refuses-reads.md) | open | An archive refuses history reads while its index trails |
 | [r6-k48-slow-leader](bugs/r6-k48-slow-leader.md) | open | A capped leader causes refusals, and a long silence slows the next failover |
 | [r6-k57-rate-limit-multiplies-by-gateways](bugs/r6-k57-rate-limit-multiplies-by-gateways.md) | open | An owner gets its rate limit at each gateway |
+| [r6-keys-owners-use-up-key-ids](bugs/r6-keys-owners-use-up-key-ids.md) | open | Owners can use up the key ids |
 | [r6-ledger-03-faucet-request-exhausts-supply](bugs/r6-ledger-03-faucet-request-exhausts-supply.md) | open | One unsigned funding took a faucet exchange's whole supply |
 | [r6-ledger-lead-05-client-cannot-reach-the-leader](bugs/r6-ledger-lead-05-client-cannot-reach-the-leader.md) | open | A client that reaches only the registry's followers is refused |
+| [r6-money3-02-held-reserve-pays-beyond-cap](bugs/r6-money3-02-held-reserve-pays-beyond-cap.md) | open | The cover of a deficit that never existed pays the halted market's gap |
+| [r6-operator-heap-is-below-the-account-limit](bugs/r6-operator-heap-is-below-the-account-limit.md) | open | An operator's default heap is too small for the engine's limit of accounts |
+| [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | open | A return to rules version 4 resets the insurance cap |
 | [r6-ops2-lead-01-unnoticed-rollback](bugs/r6-ops2-lead-01-unnoticed-rollback.md) | open | After an unnoticed rollback, the missing operator erases later orders |
-| [r6-ops3-lead-copied-directory-creates-a-voter](bugs/r6-ops3-lead-copied-directory-creates-a-voter.md) | open | A copy of a host directory from before the installation gets a first log |
 | [r6-ops3-lead-exhausted-operator-blames-archives](bugs/r6-ops3-lead-exhausted-operator-blames-archives.md) | open | A partitioned operator that is retired or has an exhausted log advises declaring the archives lost |
 | [r6-record-lead-02-no-upgrade-at-distant-sites](bugs/r6-record-lead-02-no-upgrade-at-distant-sites.md) | open | Between sites that are 100 ms apart, every upgrade aborts |
+| [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | open | While one site is lost, a new cluster never recovers |
 | [r6-record3-06-declared-loss-reissues-secret](bugs/r6-record3-06-declared-loss-reissues-secret.md) | open | After `declare-lost`, a lost key's secret opens another account, and a revoked key works |
 | [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Rejections defeat the search for margin waivers |
-| [r6-restore-lead-removal-ignores-saved-fills](bugs/r6-restore-lead-removal-ignores-saved-fills.md) | open | `remove-archive` can remove the only archive with saved fills or with the snapshot after a hole |
+| [r6-registry-two-lost-logs-elect-no-leader](bugs/r6-registry-two-lost-logs-elect-no-leader.md) | open | No registry replica leads after two have lost their Raft logs |
+| [r6-restore-lead-two-lost-sites](bugs/r6-restore-lead-two-lost-sites.md) | open | After the loss of two sites with their addresses, no procedure applies |
 | [r6-rules2-06-provisional-deficit-cuts-bystander](bugs/r6-rules2-06-provisional-deficit-cuts-bystander.md) | open | A deficit that never existed empties the fund and cuts another market's winner |
 | [r6-sessions-reserved-connections-fill-a-shard](bugs/r6-sessions-reserved-connections-fill-a-shard.md) | open | 1,024 owners with 32 connections each fill a shard |
 | [r6-stale-01-report-order-changes-balances](bugs/r6-stale-01-report-order-changes-balances.md) | open | After an outage, the order of the first reports changes balances |
 | [r6-stress-lead-4-web-streams-delay-cancels](bugs/r6-stress-lead-4-web-streams-delay-cancels.md) | open | One owner's 400 user data streams delay another's REST cancel |
-| [r6-tools3-02-no-warning-on-separate-hosts](bugs/r6-tools3-02-no-warning-on-separate-hosts.md) | open | After going back, a restore does not warn that the earlier release cannot start |
-| [r6-tools3-lead-continued-addition-ignores-options](bugs/r6-tools3-lead-continued-addition-ignores-options.md) | open | A continued `add-gateway` ignores another `--shards` or `--site` |
-| [r6-tools3-lead-removed-archive-stays-suspended](bugs/r6-tools3-lead-removed-archive-stays-suspended.md) | open | An archive that is removed during its move stays suspended |
-| [r6-tools3-lead-repeated-init-deletes-later-keys](bugs/r6-tools3-lead-repeated-init-deletes-later-keys.md) | open | The repetition of an interrupted `init` deletes keys that it did not generate |
-| [r6-tools3-lead-retirement-forgets-interrupted-upgrade](bugs/r6-tools3-lead-retirement-forgets-interrupted-upgrade.md) | open | `upgrade retire` of any cluster forgets an interrupted upgrade |
 | [r6-web2-01-resent-cancel-all-executes-twice](bugs/r6-web2-01-resent-cancel-all-executes-twice.md) | open | A resent cancel-all executes twice, and cancels later orders |
 | [r6-web2-04-order-list-starts-before-its-first-id](bugs/r6-web2-04-order-list-starts-before-its-first-id.md) | open | `allOrders` from an `orderId` starts with an earlier liquidation |
 | [r6-archive4-01-rebuild-never-ends-on-slow-disk](bugs/r6-archive4-01-rebuild-never-ends-on-slow-disk.md) | fixed | The rebuild of an archive's index never ends while a flush takes over 1 s |
@@ -96,6 +98,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-clients3-lead-order-list-gives-wrong-advice](bugs/r6-clients3-lead-order-list-gives-wrong-advice.md) | fixed | The error of an order list before a gap gives advice that cannot help |
 | [r6-clients3-lead-page-keeps-removed-gateways](bugs/r6-clients3-lead-page-keeps-removed-gateways.md) | fixed | An open page never learns of added gateways |
 | [r6-clients3-lead-ticker-ignores-added-archive](bugs/r6-clients3-lead-ticker-ignores-added-archive.md) | fixed | A ticker stays partial after the first archive is added |
+| [r6-clients5-01-page-hides-keys-without-registry](bugs/r6-clients5-01-page-hides-keys-without-registry.md) | fixed | Without the registry, the page shows an empty list of keys, or no account at all |
 | [r6-cluster2-01-restarted-standby-awaits-excluded-gateway](bugs/r6-cluster2-01-restarted-standby-awaits-excluded-gateway.md) | fixed | After a site's loss, one restart of a new operator blocks the upgrade |
 | [r6-cluster2-lead-no-move-after-handoff](bugs/r6-cluster2-lead-no-move-after-handoff.md) | fixed | No `move-node` works between the handoff and the gateways' restart |
 | [r6-cluster2-leads](bugs/r6-cluster2-leads.md) | fixed | Four leads in the gateway and the operator |
@@ -129,8 +132,8 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-engine-lead-05-isolated-market-ignores-order-limit](bugs/r6-engine-lead-05-isolated-market-ignores-order-limit.md) | fixed | A change of the open-order limit never reaches isolated markets |
 | [r6-engine-lead-06-haircut-of-hedged-isolated-account](bugs/r6-engine-lead-06-haircut-of-hedged-isolated-account.md) | fixed | A haircut cuts an isolated gain that a loss elsewhere offsets |
 | [r6-engine-lead-07-relisted-market-keeps-last-price](bugs/r6-engine-lead-07-relisted-market-keeps-last-price.md) | fixed | A relisted market keeps its last price |
-| [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | fixed | A return to earlier rules forgets transfer ids |
 | [r6-engine4-01-ended-claim-erases-paid-draws](bugs/r6-engine4-01-ended-claim-erases-paid-draws.md) | fixed | The end of a hedger's apparent deficit erases a market's paid draws |
+| [r6-engine5-02-refrozen-market-ends-scan-pause](bugs/r6-engine5-02-refrozen-market-ends-scan-pause.md) | fixed | Halting a reopened market ends the protection after an outage |
 | [r6-feed-01-fills-overwrite-account-events](bugs/r6-feed-01-fills-overwrite-account-events.md) | fixed | The copies of the fills shorten the history of account events |
 | [r6-fence3-01-fence-rejects-later-history](bugs/r6-fence3-01-fence-rejects-later-history.md) | fixed | The fence of a declaration rejects a later history |
 | [r6-fence3-lead-04-late-vote-request-deposes-leader](bugs/r6-fence3-lead-04-late-vote-request-deposes-leader.md) | fixed | A late vote request deposes a working leader |
@@ -155,7 +158,6 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k09-one-archive-releases-the-log](bugs/r6-k09-one-archive-releases-the-log.md) | fixed | One archive releases the operators' log |
 | [r6-k10-no-source-restores](bugs/r6-k10-no-source-restores.md) | fixed | Nothing restores while the archive lags a registered checkpoint |
 | [r6-k12-silent-gateway-lets-orders-trade](bugs/r6-k12-silent-gateway-lets-orders-trade.md) | fixed | Orders trade for 5 s after their gateway loses power |
-| [r6-k17-unchecked-replay-tail](bugs/r6-k17-unchecked-replay-tail.md) | fixed | A replay that differs in the last 20 ms is served while the releasing gateway is down |
 | [r6-k18-archive-serves-replaced-entries](bugs/r6-k18-archive-serves-replaced-entries.md) | fixed | An archive serves rolled-back entries |
 | [r6-k19-registry-reads-from-old-disks](bugs/r6-k19-registry-reads-from-old-disks.md) | fixed | The registry answered reads from old disks |
 | [r6-k20-gap-although-another-operator-has-the-events](bugs/r6-k20-gap-although-another-operator-has-the-events.md) | fixed | A feed has a gap although another operator has the events |
@@ -163,6 +165,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k25-clock-step-blocks-the-book](bugs/r6-k25-clock-step-blocks-the-book.md) | fixed | An unconfirmed clock step blocks the book |
 | [r6-k27-cut-off-operator-raises-critical-alarm](bugs/r6-k27-cut-off-operator-raises-critical-alarm.md) | fixed | A cut-off operator raises the critical alarm of a false checkpoint |
 | [r6-k38-replica-has-subject-of-mirror](bugs/r6-k38-replica-has-subject-of-mirror.md) | fixed | An upgrade from b9a7f895 could stop settlement on a shared registry host |
+| [r6-k39-descriptor-limit-leaves-clients-waiting](bugs/r6-k39-descriptor-limit-leaves-clients-waiting.md) | fixed | At a gateway's limit of open files, new clients wait without an answer |
 | [r6-k53-unauthenticated-confirmations](bugs/r6-k53-unauthenticated-confirmations.md) | fixed | `move-node` and `declare-lost` trust the status port |
 | [r6-k57-one-owner-exhausts-account-ids](bugs/r6-k57-one-owner-exhausts-account-ids.md) | refuted | One funded owner can use up the account ids |
 | [r6-k58-min-id-takes-the-last-key-id](bugs/r6-k58-min-id-takes-the-last-key-id.md) | fixed | A client's `minId` could take the last key id |
@@ -191,7 +194,6 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-manifest-with-crlf](bugs/r6-manifest-with-crlf.md) | fixed | A manifest with CRLF line endings gets a misleading error |
 | [r6-manual-contradictions](bugs/r6-manual-contradictions.md) | fixed | The manual contradicted itself in 16 places |
 | [r6-money3-01-deferred-hedge-draws-fund-without-gap](bugs/r6-money3-01-deferred-hedge-draws-fund-without-gap.md) | fixed | A deferred liquidation of a hedge draws the fund without a gap |
-| [r6-money3-02-held-reserve-pays-beyond-cap](bugs/r6-money3-02-held-reserve-pays-beyond-cap.md) | fixed | The cover of a deficit that never existed pays the halted market's gap |
 | [r6-operations-01-rejected-revocation-applied-by-restore](bugs/r6-operations-01-rejected-revocation-applied-by-restore.md) | fixed | A rejected `admin revoke-key` takes effect at a restore |
 | [r6-operations-02-second-removal-leaves-one-gateway](bugs/r6-operations-02-second-removal-leaves-one-gateway.md) | fixed | A second `remove-gateway` leaves one gateway |
 | [r6-operations-03-repeated-add-gateway-adds-two](bugs/r6-operations-03-repeated-add-gateway-adds-two.md) | fixed | Repeating an interrupted `add-gateway` can add a second gateway |
@@ -205,7 +207,6 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-operations-10-standby-disables-site-check](bugs/r6-operations-10-standby-disables-site-check.md) | fixed | A standby cluster disables the check of the sites |
 | [r6-operations-11-restore-accepts-abandoned-history](bugs/r6-operations-11-restore-accepts-abandoned-history.md) | fixed | `restore` accepts a backup of an abandoned history |
 | [r6-ops-01-restore-reissues-key-ids](bugs/r6-ops-01-restore-reissues-key-ids.md) | fixed | After a restore, one trader's secret opened another's account |
-| [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | fixed | A return to rules version 4 resets the insurance cap |
 | [r6-ops-04-restore-on-hosts-revives-revoked-key](bugs/r6-ops-04-restore-on-hosts-revives-revoked-key.md) | fixed | On separate hosts, a restore revives a revoked key |
 | [r6-ops-05-upgrade-leaves-mirror-running](bugs/r6-ops-05-upgrade-leaves-mirror-running.md) | fixed | `cluster down` left the registry's mirror of b9a7f895 running |
 | [r6-ops-06-no-restart-after-going-back](bugs/r6-ops-06-no-restart-after-going-back.md) | fixed | After going back on one machine, `cluster up` starts the wrong release |
@@ -220,9 +221,11 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ops3-03-declared-archives-block-retirement](bugs/r6-ops3-03-declared-archives-block-retirement.md) | fixed | `upgrade retire` waits for archives that are declared lost |
 | [r6-ops3-04-move-breaks-shared-host](bugs/r6-ops3-04-move-breaks-shared-host.md) | fixed | A move breaks `cluster up` and `doctor` on the old host |
 | [r6-ops3-lead-alarm-claims-shortage-of-space](bugs/r6-ops3-lead-alarm-claims-shortage-of-space.md) | fixed | The alarm about a second archive claims a shortage of space |
+| [r6-ops3-lead-copied-directory-creates-a-voter](bugs/r6-ops3-lead-copied-directory-creates-a-voter.md) | fixed | A copy of a host directory from before the installation gets a first log |
 | [r6-ops3-lead-early-key-backup-creates-a-voter](bugs/r6-ops3-lead-early-key-backup-creates-a-voter.md) | fixed | A backup of keys from before the first installation makes a rebuilt host a voter |
 | [r6-ops3-lead-partitioned-operator-blames-archives](bugs/r6-ops3-lead-partitioned-operator-blames-archives.md) | fixed | A partitioned operator advises declaring the archives lost |
 | [r6-ops3-lead-removal-accepts-lagging-archive](bugs/r6-ops3-lead-removal-accepts-lagging-archive.md) | fixed | `remove-archive` accepts a remaining archive that lags |
+| [r6-ops5-01-flipped-watermark-keeps-archives-lost](bugs/r6-ops5-01-flipped-watermark-keeps-archives-lost.md) | fixed | A changed digit in `archive-expected` keeps the archives declared lost |
 | [r6-page-01-double-click](bugs/r6-page-01-double-click.md) | fixed | A double click acts twice |
 | [r6-page-02-number-fields](bugs/r6-page-02-number-fields.md) | fixed | A number field sends another number |
 | [r6-page-03-form-of-another-market](bugs/r6-page-03-form-of-another-market.md) | fixed | A form's values go to another market |
@@ -238,7 +241,6 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-record-06-registered-checkpoint-never-returns](bugs/r6-record-06-registered-checkpoint-never-returns.md) | fixed | A registered checkpoint was lost for good in a rollback just after it |
 | [r6-record-07-leader-change-delays-timers](bugs/r6-record-07-leader-change-delays-timers.md) | fixed | Each change of leader delays every timer |
 | [r6-record-lead-01-disconnect-refuses-orders-at-distant-sites](bugs/r6-record-lead-01-disconnect-refuses-orders-at-distant-sites.md) | fixed | Between distant sites, a disconnect makes a gateway refuse others' orders |
-| [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | fixed | While one site is lost, a new cluster never recovers |
 | [r6-record-lead-04-unconfirmed-step-drops-funding](bugs/r6-record-lead-04-unconfirmed-step-drops-funding.md) | fixed | A clock step that is undone removes one funding |
 | [r6-record2-01-lagging-operator-blocks-recovery](bugs/r6-record2-01-lagging-operator-blocks-recovery.md) | fixed | A lagging operator blocks a recovery while a gateway is excluded |
 | [r6-record2-02-one-fast-clock-sets-latest](bugs/r6-record2-02-one-fast-clock-sets-latest.md) | fixed | With one operator down, one fast clock stops good-till-date orders and owners' withdrawals |
@@ -249,12 +251,16 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-record3-04-restore-across-upgrade-reissues-secret](bugs/r6-record3-04-restore-across-upgrade-reissues-secret.md) | fixed | A restore across an upgrade gives a lost secret to another firm |
 | [r6-record3-05-restore-ends-owners-key-creation](bugs/r6-record3-05-restore-ends-owners-key-creation.md) | fixed | After a restore, owner keys can create no key or sub-account |
 | [r6-record3-07-stop-ends-outage-grace](bugs/r6-record3-07-stop-ends-outage-grace.md) | fixed | Other traders' stops get a solvent account liquidated within the grace period |
+| [r6-record5-01-registry-replica-never-ready](bugs/r6-record5-01-registry-replica-never-ready.md) | fixed | A registry replica stays unready while deposits keep arriving |
+| [r6-record5-02-registry-follower-rejects-every-leader](bugs/r6-record5-02-registry-follower-rejects-every-leader.md) | fixed | A registry follower votes for a leader whose entries it rejects |
 | [r6-recovery-01-restore-drops-waived-fill](bugs/r6-recovery-01-restore-drops-waived-fill.md) | fixed | A restore from an operator changes fills after the last checkpoint |
+| [r6-reference-rereads-the-grace-period](bugs/r6-reference-rereads-the-grace-period.md) | fixed | The reference engine compares a silence with a later grace period |
 | [r6-reference-trims-without-a-match](bugs/r6-reference-trims-without-a-match.md) | fixed | The reference engine trims a position that the engine leaves |
 | [r6-registry-empty-replica-elects-old-journal](bugs/r6-registry-empty-replica-elects-old-journal.md) | fixed | A replica with an empty disk elects a leader with an old journal |
 | [r6-registry2-01-abandoned-snapshot-replaces-journal](bugs/r6-registry2-01-abandoned-snapshot-replaces-journal.md) | fixed | The snapshot of an abandoned journal replaced the confirmed one |
 | [r6-registry2-02-incomplete-snapshot-erases-journal](bugs/r6-registry2-02-incomplete-snapshot-erases-journal.md) | fixed | An incomplete snapshot erased the registry's intact old journal |
 | [r6-registry2-03-stale-state-orphans-owner](bugs/r6-registry2-03-stale-state-orphans-owner.md) | fixed | `registry --accept-loss` took an old backup as the current state |
+| [r6-removed-gateway-keeps-its-clock](bugs/r6-removed-gateway-keeps-its-clock.md) | fixed | The clock of a removed gateway still decides between two operators' clocks |
 | [r6-reports-01-close-position-stop-leaves-position](bugs/r6-reports-01-close-position-stop-leaves-position.md) | fixed | A `closePosition` stop with a fill no longer closes the whole position |
 | [r6-reports-02-isolated-funding-omits-position](bugs/r6-reports-02-isolated-funding-omits-position.md) | fixed | The user data stream omits an isolated position that pays funding |
 | [r6-reports-04-margin-mode-rejected-after-mass-cancel](bugs/r6-reports-04-margin-mode-rejected-after-mass-cancel.md) | fixed | A change of the margin mode is rejected for orders that are already cancelled |
@@ -269,6 +275,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-restore-07-third-restore-loses-key-ranges](bugs/r6-restore-07-third-restore-loses-key-ranges.md) | fixed | A restore from an abandoned history loses that history's key ranges |
 | [r6-restore-08-revoked-key-is-listed](bugs/r6-restore-08-revoked-key-is-listed.md) | fixed | After a restore, a revoked key is listed as valid |
 | [r6-restore-09-status-prints-epoch-0](bugs/r6-restore-09-status-prints-epoch-0.md) | fixed | `upgrade status` prints `epoch=0` once the old cluster is retired |
+| [r6-restore-lead-removal-ignores-saved-fills](bugs/r6-restore-lead-removal-ignores-saved-fills.md) | fixed | `remove-archive` can remove the only archive with saved fills or with the snapshot after a hole |
 | [r6-restore-leads](bugs/r6-restore-leads.md) | refuted | Leads about restores and returns that needed no change of code |
 | [r6-review-04-timeout-counts-as-a-stop](bugs/r6-review-04-timeout-counts-as-a-stop.md) | fixed | A timeout ends two safety checks |
 | [r6-review-13-manifest-version-before-revocation](bugs/r6-review-13-manifest-version-before-revocation.md) | fixed | A registry replica reported a manifest before it applied its revocations |
@@ -300,8 +307,14 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-stress-05-risk-limits-missing-from-reads](bugs/r6-stress-05-risk-limits-missing-from-reads.md) | fixed | Revoked keys hide a live key's risk limits |
 | [r6-stress-lead-3-batches-hold-the-web-thread](bugs/r6-stress-lead-3-batches-hold-the-web-thread.md) | fixed | Calls far above the rate limit delayed other traders' REST cancels |
 | [r6-tools3-01-pending-change-blocks-upgrade](bugs/r6-tools3-01-pending-change-blocks-upgrade.md) | fixed | A refused repetition of `add-gateway` blocks the upgrade for good |
+| [r6-tools3-02-no-warning-on-separate-hosts](bugs/r6-tools3-02-no-warning-on-separate-hosts.md) | fixed | After going back, a restore does not warn that the earlier release cannot start |
 | [r6-tools3-02-restore-after-going-back-cannot-start](bugs/r6-tools3-02-restore-after-going-back-cannot-start.md) | fixed | After going back and a restore, `cluster up` fails |
 | [r6-tools3-03-stale-upgrade-record-skips-next-upgrade](bugs/r6-tools3-03-stale-upgrade-record-skips-next-upgrade.md) | fixed | After an interrupted `upgrade run`, `upgrade start` creates no cluster |
+| [r6-tools3-lead-continued-addition-ignores-options](bugs/r6-tools3-lead-continued-addition-ignores-options.md) | fixed | A continued `add-gateway` ignores another `--shards` or `--site` |
+| [r6-tools3-lead-removed-archive-stays-suspended](bugs/r6-tools3-lead-removed-archive-stays-suspended.md) | fixed | An archive that is removed during its move stays suspended |
+| [r6-tools3-lead-repeated-init-deletes-later-keys](bugs/r6-tools3-lead-repeated-init-deletes-later-keys.md) | fixed | The repetition of an interrupted `init` deletes keys that it did not generate |
+| [r6-tools3-lead-retirement-forgets-interrupted-upgrade](bugs/r6-tools3-lead-retirement-forgets-interrupted-upgrade.md) | fixed | `upgrade retire` of any cluster forgets an interrupted upgrade |
+| [r6-tools5-01-keygen-before-key-restore-creates-a-voter](bugs/r6-tools5-01-keygen-before-key-restore-creates-a-voter.md) | fixed | A replacement host that generates keys before it restores them votes with an empty log |
 | [r6-user-01-watched-position](bugs/r6-user-01-watched-position.md) | fixed | CCXT's `watchPositions` keeps a wrong size |
 | [r6-user-02-error-classes](bugs/r6-user-02-error-classes.md) | fixed | CCXT raises a generic error for common rejections |
 | [r6-user-03-liquidation-missing-from-orders](bugs/r6-user-03-liquidation-missing-from-orders.md) | fixed | The order history omits liquidations |

@@ -461,3 +461,9 @@ The console's scenario "shows only the new exchange" now waits for the page's re
 `OwnerMessagesTest` required a key whose revocation a restore had lost to be absent from the list, which [was a bug](bugs/r6-restore-08-revoked-key-is-listed.md). It now requires that key without scopes. A second model found it as strict.
 
 `SecondArchiveTest.missingArchiveStopsNoOrder` expects the reworded alarm. `HoleFillingTest` and `HistoryIndexTest` are back at their state before the undone second index. Nobody else has read these changes.
+
+A model tester has since read those three changes. It found the console's scenario and `SecondArchiveTest` as strict as before. The undo had also deleted `HoleFillingTest.completeIndexIsCurrentAfterARestart`, which is back.
+On its advice, `FreePortsTest` compares all 16 reservations, and `BalanceMemoryTest` allows three quarters of the heap.
+
+`ProvisionalDeficitScenarioTest.returnWithoutConsentKeepsTheCapForAnOpenClaim` first sets rules version 5, because that step now needs consent. Its assertions are the same.
+236e20ef removed a case of `OutagePriceScenarioTest`, which [hid a regression](bugs/r6-engine5-02-refrozen-market-ends-scan-pause.md). The case is back.
