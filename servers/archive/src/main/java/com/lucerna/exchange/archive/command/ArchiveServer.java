@@ -249,8 +249,19 @@ final class ArchiveServer {
                 catalog.listSnapshots().stream()
                         .map(snapshot -> snapshot.getCheckpoint().epoch())
                         .toList(),
+                findReplayStartTimeMs(),
+                archiveClock.getExpiryTimeMs(),
                 log.listHoles(),
                 listAlarms());
+    }
+
+    private long findReplayStartTimeMs() {
+        List<LogRange> ranges = log.listRanges();
+        return catalog.listSnapshots().stream()
+                .filter(snapshot -> ranges.stream().anyMatch(range -> range.isContinuationOf(snapshot.getPosition())))
+                .mapToLong(ArchivedSnapshot::timeMs)
+                .min()
+                .orElse(0);
     }
 
     private List<String> listAlarms() {

@@ -186,12 +186,20 @@ final class RemoveArchiveCommand implements Runnable {
     private static boolean coversHistory(JsonNode other, JsonNode own) {
         return other.path("archivedPosition").asLong(0) > 0
                 && other.path("lagMs").asLong(0) <= own.path("lagMs").asLong(0) + MAX_EXTRA_LAG_MS
-                && other.path("firstPosition").asLong(0)
-                        <= own.path("firstPosition").asLong(0)
+                && (other.path("firstPosition").asLong(0)
+                                <= own.path("firstPosition").asLong(0)
+                        || coversRetention(other, own))
                 && own.path("holes")
                         .valueStream()
                         .toList()
                         .containsAll(other.path("holes").valueStream().toList());
+    }
+
+    /** Uses the expiry time of {@code own}, because {@code other} may have a shorter retention. Earlier releases report neither time. */
+    private static boolean coversRetention(JsonNode other, JsonNode own) {
+        long replayStartTimeMs = other.path("replayStartTimeMs").asLong(0);
+        return replayStartTimeMs > 0
+                && replayStartTimeMs < own.path("expiryTimeMs").asLong(0);
     }
 
     /** Entries after the start of the log or after a hole can be replayed only from the first snapshot that follows. */
@@ -199,7 +207,7 @@ final class RemoveArchiveCommand implements Runnable {
         NavigableSet<Long> otherEpochs = parseSnapshotEpochs(other);
         for (long epoch : parseSnapshotEpochs(own)) {
             Long previousEpoch = otherEpochs.floor(epoch);
-            if (previousEpoch == null && other.path("firstPosition").asLong(0) > 1) {
+            if (previousEpoch == null && other.path("firstPosition").asLong(0) > 1 && !coversRetention(other, own)) {
                 return false;
             }
             if (!otherEpochs.contains(epoch) && !other.path("holes").isEmpty()) {

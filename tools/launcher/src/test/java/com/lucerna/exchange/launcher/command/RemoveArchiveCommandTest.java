@@ -54,6 +54,37 @@ class RemoveArchiveCommandTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "'expiryTimeMs': 500 | 'firstPosition': 17, 'replayStartTimeMs': 499 | true",
+                "'expiryTimeMs': 500 | 'firstPosition': 18, 'replayStartTimeMs': 499 | true",
+                "'expiryTimeMs': 500 | 'firstPosition': 17, 'replayStartTimeMs': 500 | false",
+                "'expiryTimeMs': 500 | 'firstPosition': 17, 'replayStartTimeMs': 0 | false",
+                "'expiryTimeMs': 500 | 'firstPosition': 17 | false",
+                "'expiryTimeMs': 500 | 'firstPosition': 17, 'replayStartTimeMs': 499, 'holes': [{'lastPosition': 70}] | false",
+                "'expiryTimeMs': 0 | 'firstPosition': 17, 'replayStartTimeMs': 499, 'expiryTimeMs': 500 | false",
+                "'lagMs': 0 | 'firstPosition': 17, 'replayStartTimeMs': 499, 'expiryTimeMs': 500 | false"
+            },
+            quoteCharacter = '"')
+    void needsNoHistoryThatHasExpiredInTheRemovedArchive(String ownFields, String otherFields, boolean isAccepted) {
+        Map<Node, JsonNode> statuses = Map.of(
+                Node.ofArchive(0),
+                parseStatus("{'firstPosition': 17, 'snapshotEpochs': [3, 12], " + ownFields + "}"),
+                Node.ofArchive(1),
+                parseStatus("{'archivedPosition': 90, 'snapshotEpochs': [6, 12], " + otherFields + "}"));
+
+        Throwable refusal = catchThrowable(() -> RemoveArchiveCommand.checkHistoryIsCopied(
+                List.of(Node.ofArchive(0)), statuses, RemoveArchiveCommandTest::computePosition));
+
+        if (isAccepted) {
+            assertThat(refusal).isNull();
+        } else {
+            assertThat(refusal).hasMessageContaining("no other running archive");
+        }
+    }
+
     @Test
     void silentArchiveMayHoldTheWholeHistory() {
         assertThatCode(() -> checkSilentRemoval(COMPLETE)).doesNotThrowAnyException();
