@@ -10,11 +10,13 @@ import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.settlement.BalancePart;
 import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -178,6 +180,52 @@ class BalanceStoreTest {
                 assertThat(proof.verifyAgainst(
                                 cluster.client.findCheckpoint(1).orElseThrow().checkpoint()))
                         .isTrue();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-record5-03-balance-proof-goes-back", message = "the epoch of the survivor's proof")
+    void failoverBeforeTheCopyServesNoEarlierProof() throws IOException {
+        checkProofAfterFailover(List.of(1, 2));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-record5-03-balance-proof-goes-back", message = "the epoch of the survivor's proof")
+    void leaderWithoutBalancesDeniesNoFundedAccount() throws IOException {
+        checkProofAfterFailover(List.of());
+    }
+
+    /** The replicas in {@code followerIds} get the balances of epoch 1. Only the first leader gets those of epoch 2. */
+    private void checkProofAfterFailover(List<Integer> followerIds) throws IOException {
+        try (var cluster = new ReplicaCluster(Files.createDirectory(directory.resolve("cluster")))) {
+            cluster.startReplicas(0, 1, 2);
+            registry = cluster.waitForLeader(0);
+            RegistryFixture.fundVault(registry);
+            BalanceTree firstTree = registerTree(1, 10, 20);
+            for (int id : followerIds) {
+                SqliteRegistry follower = cluster.getStored(id).getRegistry();
+                cluster.waitUntil(
+                        "the follower has the checkpoint",
+                        () -> follower.findCheckpoint(1).isPresent());
+                follower.getBalances().addPart(BalancePart.selectPages(1, firstTree, 0, 2));
+            }
+            postPages(2, registerTree(2, 25, 5), 0, 2);
+            assertThat(cluster.client.findBalanceProof(createRequest(2, 2)).map(BalanceProof::epoch))
+                    .contains(2L);
+
+            cluster.stopReplicas(0);
+            cluster.waitUntil(
+                    "a survivor leads",
+                    () -> cluster.getStored(1).isLeader()
+                            || cluster.getStored(2).isLeader());
+
+            try {
+                assertThat(cluster.client.findBalanceProof(createRequest(2, 2)).map(BalanceProof::epoch))
+                        .as("the epoch of the survivor's proof")
+                        .contains(2L);
+            } catch (RegistryUnavailableException _) {
+                // Status 503 is correct while the leader lacks the balances of epoch 2.
             }
         }
     }

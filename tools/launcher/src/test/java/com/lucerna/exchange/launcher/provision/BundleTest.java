@@ -19,6 +19,7 @@ import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -161,6 +162,26 @@ class BundleTest {
         assertOutdatedBundleIsRefused(
                 "history_id=2",
                 () -> new ExchangeHistory(Deployment.FORMAT_VERSION, 2, 2, 0, 0).saveHistory(administrator));
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "r6-ops5-lead-state-files-lack-checksums",
+            message = "the revoked keys after a changed digit")
+    void changedDigitInTheHistoryFileRevivesNoKey() throws IOException {
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0)
+                .addRevokedKeyIds(List.of(4_726))
+                .saveHistory(administrator);
+        Path file = administrator.directory().resolve(ExchangeHistory.FILE_NAME);
+        Files.writeString(file, Files.readString(file).replace("4726", "4727"));
+
+        try {
+            assertThat(ExchangeHistory.loadHistory(administrator).parseRevokedKeyIds())
+                    .as("the revoked keys after a changed digit")
+                    .contains(4_726);
+        } catch (UserInputException refusal) {
+            assertThat(refusal).hasMessageContaining(ExchangeHistory.FILE_NAME);
+        }
     }
 
     @Test
