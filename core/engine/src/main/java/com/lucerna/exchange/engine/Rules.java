@@ -418,6 +418,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
+    /** A market that reopens during the grace period counts as open at the end of the outage. */
+    public boolean expiresReportsAtOpening() {
+        return version >= RulesVersion.V6;
+    }
+
     /** After an outage the risk scan waits for no market without open interest. */
     public boolean narrowsRiskScanPause() {
         return version >= RulesVersion.V6;

@@ -156,6 +156,25 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
     }
 
     @ParameterizedTest
+    @CsvSource({"6000, CANCEL_ONLY, CANCEL_ONLY", "12000, CANCEL_ONLY, POST_ONLY", "12000, HALTED, CANCEL_ONLY"})
+    void modeChangeAfterAnOpeningFreezesNoOutdatedMark(long outageMs, MarketMode modeBefore, MarketMode modeAfter) {
+        driver.administerExchange(Commands.encodeMarketMode(0, modeBefore));
+        driver.advanceTime(outageMs);
+        driver.advanceTimeWithoutOutage(2_000);
+        driver.administerExchange(Commands.encodeMarketMode(0, MarketMode.OPEN));
+        driver.takeOutputs();
+        reportPrice(1, 70);
+        driver.administerExchange(Commands.encodeMarketMode(0, modeAfter));
+        reportPrice(2, 70);
+        reportPrice(2, 60);
+        driver.advanceTimeWithoutOutage(GRACE_MS);
+        driver.drainPendingWork();
+
+        assertThat(takeMessages(BalanceEventDecoder.class)).isEmpty();
+        assertThat(driver.queryMarket(2).markPriceTicks()).isEqualTo(convertToTicks(70));
+    }
+
+    @ParameterizedTest
     @CsvSource({"CANCEL_ONLY, CANCEL_ONLY", "OPEN, HALTED"})
     void outageMovesNoMarkThatWasFrozenOrIsHalted(MarketMode modeBefore, MarketMode modeAfter) {
         driver.administerExchange(Commands.encodeMarketMode(2, modeBefore));

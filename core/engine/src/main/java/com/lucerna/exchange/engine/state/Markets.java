@@ -379,10 +379,14 @@ public final class Markets {
     void recordOutageEnd(long timeMs) {
         for (Market market : listedMarkets) {
             if (market.hasMode(MarketMode.OPEN)) {
-                market.updateField(MarketRecord.OUTAGE_END_TIME_MS, timeMs);
-                indexLiveTime(market);
+                recordOutageEnd(market, timeMs);
             }
         }
+    }
+
+    void recordOutageEnd(Market market, long timeMs) {
+        market.updateField(MarketRecord.OUTAGE_END_TIME_MS, timeMs);
+        indexLiveTime(market);
     }
 
     /** Adds {@code shiftMs} to the times of all prices, and lets the next report take a sample. */

@@ -18,6 +18,13 @@ public final class OutagePrices {
         }
     }
 
+    /** Must precede the opening of a market with a frozen mark. During the grace period its reports then expire as if it had been open. */
+    public static void expireReportsAtOpening(ExchangeState state, Market market) {
+        if (isProtectionActive(state) && state.getRules().expiresReportsAtOpening()) {
+            state.markets.recordOutageEnd(market, getOutageEndMs(state));
+        }
+    }
+
     /**
      * Must accompany each computation of a writable market's mark from its index. During the grace period a source that
      * counted in the previous mark keeps counting when it is stale, so that the first source to return does not decide alone.

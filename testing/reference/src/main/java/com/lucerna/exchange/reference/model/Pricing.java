@@ -134,6 +134,9 @@ final class Pricing {
             fixPrice(market, 0);
             market.lastPriceTicks = state.hasRules(RulesVersion.V6) ? 0 : market.lastPriceTicks;
         } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
+            if (state.hasRules(RulesVersion.V6) && state.steadyMs < state.graceEndTimeMs) {
+                market.outageEndTimeMs = state.graceEndTimeMs - 30_000;
+            }
             resumeMarket(market);
             recordMarkSources(market);
             moveMark(market, computeMarkTicks(market), true, false);

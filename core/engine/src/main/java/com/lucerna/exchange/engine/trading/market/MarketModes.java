@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.trading.market.InvalidParameterExcepti
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -75,7 +76,10 @@ public final class MarketModes {
 
     private void changeMode(Market market, MarketMode mode) {
         boolean wasDelisted = market.hasMode(MarketMode.DELISTED);
-        boolean wasFrozen = oracle.isMarkFrozen(market);
+        boolean unfreezesMark = !wasDelisted && mode == MarketMode.OPEN && oracle.isMarkFrozen(market);
+        if (unfreezesMark) {
+            OutagePrices.expireReportsAtOpening(state, market);
+        }
         state.markets.setMode(market, mode);
         if (mode == MarketMode.HALTED) {
             // The administrator may halt the market because one of those prices was wrong.
@@ -86,7 +90,7 @@ public final class MarketModes {
             if (state.getRules().clearsLastPriceAtRelisting()) {
                 state.markets.setLastPrice(market, 0, /* isCurrent= */ false);
             }
-        } else if (wasFrozen && mode == MarketMode.OPEN) {
+        } else if (unfreezesMark) {
             oracle.unfreezeMark(market);
         }
         events.emitPriceEvent(market);
