@@ -9,8 +9,10 @@ import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,7 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
     private static final int FUND = Limits.INSURANCE_ACCOUNT_ID;
     private static final int HEDGER = 6;
     private static final int LOSER = 7;
+    private static final long HOUR_MS = 3_600_000;
 
     @BeforeEach
     void fundAccounts() {
@@ -157,6 +160,122 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
         assertThat(driver.queryMarket(1).insuranceDrawn())
                 .as("draw after the halt")
                 .isEqualTo(convertToCash(400));
+    }
+
+    /** The hedger draws 500 at hour 0, and A's paid claim draws 400 at hour 12. With lots in market 3, that market draws too. */
+    @ParameterizedTest
+    @CsvSource({"0", "40"})
+    void refundKeepsTheExpiryOfALaterPaidDraw(int thirdMarketLots) {
+        openProvisionalClaim(/* deficit= */ 500, thirdMarketLots);
+        advanceHours(12);
+        executeTrade(1, A, D, 100, 70);
+        reportPrice(1, 56);
+        driver.drainPendingWork();
+        setModes(MarketMode.OPEN, 2);
+        advanceHours(13);
+
+        assertThat(driver.queryMarket(1).insuranceDrawn())
+                .as("draw 13 hours after its payment")
+                .isEqualTo(convertToCash(400));
+        assertThat(driver.queryExchange().insuranceCap()).isEqualTo(convertToCash(1_000));
+
+        advanceHours(12);
+
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isZero();
+    }
+
+    /** A's paid claim draws 400 at hour 0, and the hedger draws 500 at hour 12. */
+    @Test
+    void refundKeepsTheExpiryOfAnEarlierPaidDraw() {
+        executeTrade(1, A, D, 100, 100);
+        reportPrice(1, 86);
+        driver.drainPendingWork();
+        advanceHours(12);
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, 10_000L, 2, 10_000L, 3, 10_000L)));
+        openProvisionalClaim(/* deficit= */ 500, /* thirdMarketLots= */ 0);
+        setModes(MarketMode.OPEN, 2);
+
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isEqualTo(convertToCash(400));
+
+        advanceHours(13);
+
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-engine2-01-ended-claim-lowers-other-excess", message = "fund after one gap in market 1")
+    void claimThatEndsInTheScanOfAGapKeepsTheCap() {
+        checkCapAfterReopening(() -> setModes(MarketMode.OPEN, 1, 2));
+    }
+
+    @Test
+    void claimThatEndsBeforeTheScanOfAGapKeepsTheCap() {
+        checkCapAfterReopening(() -> {
+            setModes(MarketMode.OPEN, 2);
+            setModes(MarketMode.OPEN, 1);
+        });
+    }
+
+    /** The hedger draws 600 from market 1 and 400 from market 3. A lacks 2,000 once market 1 reopens, and the scan visits it first. */
+    private void checkCapAfterReopening(Runnable reopenMarkets) {
+        openProvisionalClaim(/* deficit= */ 1_000, /* thirdMarketLots= */ 40);
+        executeTrade(1, A, D, 100, 70);
+        setModes(MarketMode.HALTED, 1);
+        reportPrice(1, 40);
+        reopenMarkets.run();
+
+        assertThat(driver.queryAccount(A).equity()).isZero();
+        assertThat(getCash(FUND)).as("fund after one gap in market 1").isEqualTo(convertToCash(1_000));
+    }
+
+    /** After 27 hours, A's draw of 400 replaces the hedger's expired draw in the same bucket. */
+    @Test
+    @ExpectedFailure(bug = "r6-engine2-02-longer-window-refunds-expired-draw", message = "paid draw after the refund")
+    void longerWindowRefundsNoExpiredDraw() {
+        openProvisionalClaim(/* deficit= */ 500, /* thirdMarketLots= */ 0);
+        advanceHours(27);
+        executeTrade(1, A, D, 100, 70);
+        reportPrice(1, 56);
+        driver.drainPendingWork();
+        driver.administerExchange(Commands.encodeInsuranceCap(/* capPpm= */ 500_000, 48 * HOUR_MS));
+        assertThat(driver.queryMarket(1).insuranceDrawn()).isEqualTo(convertToCash(400));
+
+        setModes(MarketMode.OPEN, 2);
+
+        assertThat(driver.queryMarket(1).insuranceDrawn())
+                .as("paid draw after the refund")
+                .isEqualTo(convertToCash(400));
+    }
+
+    /** All indexes fall by 30% while market 2 is halted, so the solvent hedger appears to lack {@code deficit}. */
+    private void openProvisionalClaim(int deficit, int thirdMarketLots) {
+        createTrader(HEDGER, 3_000 - deficit);
+        executeTrade(1, HEDGER, B, 100 - thirdMarketLots, 100);
+        if (thirdMarketLots > 0) {
+            executeTrade(3, HEDGER, B, thirdMarketLots, 100);
+        }
+        executeTrade(2, B, HEDGER, 100, 100);
+        setModes(MarketMode.HALTED, 2);
+        reportFallenIndexes();
+    }
+
+    /** Also ends the grace period that the step starts, and renews the indexes. */
+    private void advanceHours(int hourCount) {
+        driver.advanceTime(hourCount * HOUR_MS - 31_000);
+        driver.advanceTimeWithoutOutage(31_000);
+        reportFallenIndexes();
+    }
+
+    private void reportFallenIndexes() {
+        driver.sendCommand(ORACLE, Commands.encodePriceReport(Map.of(1, 7_000L, 2, 7_000L, 3, 7_000L)));
+        driver.drainPendingWork();
+    }
+
+    private void setModes(MarketMode mode, int... marketIds) {
+        driver.administerExchange(IntStream.of(marketIds)
+                .mapToObj(marketId -> Commands.encodeMarketMode(marketId, mode))
+                .toArray(EncodedMessage[]::new));
+        driver.drainPendingWork();
     }
 
     /** All indexes fall by 30% while market 2 is halted. The hedger appears to lack 1,000, and the loser really lacks 4,000. */

@@ -32,7 +32,7 @@ public final class AccountExtensionRecord {
     /** The market that was charged most for a claim that rose beside a stale position, or 0. It is 0 without a claim. */
     public static final Field.Uint16 CLAIM_MARKET_ID = LAYOUT.addUint16("claimMarketId");
 
-    /** The steady time of the first draw in {@link #CLAIM_DRAW}. It saturates. */
+    /** The steady time of the claim's first rise, and later of the first draw in {@link #CLAIM_DRAW}. It saturates. */
     public static final Field.Int32 CLAIM_DRAW_TIME_MINUTES = LAYOUT.addInt32("claimDrawTimeMinutes");
 
     /** The state format has the gain offset among the positions. */
@@ -42,11 +42,13 @@ public final class AccountExtensionRecord {
 
     private AccountExtensionRecord() {}
 
-    /** Sets the claim market, which has no draw of the claim yet. */
+    /** Sets the claim market, which has no draw of the claim yet. A {@code marketId} of 0 also clears the time. */
     public static void resetClaimMarket(long extension, int marketId) {
         CLAIM_MARKET_ID.set(extension, marketId);
         CLAIM_DRAW.set(extension, 0);
-        CLAIM_DRAW_TIME_MINUTES.set(extension, 0);
+        if (marketId == 0) {
+            CLAIM_DRAW_TIME_MINUTES.set(extension, 0);
+        }
     }
 
     /** It is false before rules version 5. */

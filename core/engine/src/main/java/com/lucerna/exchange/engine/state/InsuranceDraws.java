@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
  */
 public final class InsuranceDraws {
     private static final int BUCKET_COUNT = 9;
+    private static final int NO_BUCKET = -1;
 
     /** journal/insurance-cap.md has the draws from which this was chosen. */
     private static final long DEFAULT_CAP_PPM = 500_000;
@@ -67,32 +68,58 @@ public final class InsuranceDraws {
         addToBucket(state, market, getPresentBucket(state), amount);
     }
 
-    /** Takes up to {@code maxAmount} from a writable market's draws, the latest first, and returns that amount. */
-    public static long refundDraws(ExchangeState state, Market market, long maxAmount) {
+    /**
+     * Takes up to {@code maxAmount} from a writable market's draws since {@code startMs}, and returns that amount. It takes the oldest first,
+     * so that a claim which first drew at {@code startMs} makes no draw of another claim expire earlier.
+     */
+    public static long refundDraws(ExchangeState state, Market market, long maxAmount, long startMs) {
         long refund = 0;
-        for (int age = 0; age < BUCKET_COUNT; age++) {
-            int bucket = Math.floorMod(getPresentBucket(state) - age, BUCKET_COUNT);
-            if (isOpen(state, bucket) || !state.getRules().slidesInsuranceWindow()) {
-                long amount = Math.min(
-                        maxAmount - refund,
-                        MarketRecord.INSURANCE_DRAWS.get(bucket).get(market.record));
-                addToBucket(state, market, bucket, -amount);
-                refund += amount;
+        while (refund < maxAmount) {
+            int bucket = findRefundBucket(state, MarketRecord.INSURANCE_DRAWS, market.record, startMs);
+            if (bucket == NO_BUCKET || getTimeMs(state, bucket) < startMs) {
+                break;
             }
+            long amount = Math.min(
+                    maxAmount - refund, MarketRecord.INSURANCE_DRAWS.get(bucket).get(market.record));
+            addToBucket(state, market, bucket, -amount);
+            refund += amount;
         }
         return refund;
     }
 
-    /** Takes up to {@code maxAmount} from the total alone, the latest draws first. */
-    public static void reduceTotal(ExchangeState state, long maxAmount) {
+    /** Takes up to {@code maxAmount} from the total alone: from {@code startMs} forwards, and then from there backwards. */
+    public static void reduceTotal(ExchangeState state, long maxAmount, long startMs) {
         long remainingAmount = maxAmount;
-        for (int age = 0; age < BUCKET_COUNT; age++) {
-            int bucket = Math.floorMod(getPresentBucket(state) - age, BUCKET_COUNT);
+        while (remainingAmount > 0) {
+            int bucket = findRefundBucket(state, GlobalRecord.INSURANCE_DRAWN_TOTALS, state.global, startMs);
+            if (bucket == NO_BUCKET) {
+                break;
+            }
             Field.Int64 total = GlobalRecord.INSURANCE_DRAWN_TOTALS.get(bucket);
-            long amount = isOpen(state, bucket) ? Math.min(remainingAmount, total.get(state.global)) : 0;
+            long amount = Math.min(remainingAmount, total.get(state.global));
             total.add(state.global, -amount);
             remainingAmount -= amount;
         }
+    }
+
+    /**
+     * Of the refundable buckets with a positive field, returns the oldest since {@code startMs}, or else the latest before it, or else {@link
+     * #NO_BUCKET}. It compares times, because a change of the window reorders the indexes.
+     */
+    private static int findRefundBucket(ExchangeState state, List<Field.Int64> fields, long record, long startMs) {
+        int bestBucket = NO_BUCKET;
+        long minRank = Long.MAX_VALUE;
+        for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+            long offsetMs = getTimeMs(state, bucket) - startMs;
+            long rank = offsetMs >= 0 ? Long.MIN_VALUE + offsetMs : -offsetMs;
+            if (rank < minRank
+                    && fields.get(bucket).get(record) > 0
+                    && (isOpen(state, bucket) || !state.getRules().slidesInsuranceWindow())) {
+                bestBucket = bucket;
+                minRank = rank;
+            }
+        }
+        return bestBucket;
     }
 
     /** Prepares a return to the fixed window, which then starts at the last draw. */
@@ -129,8 +156,12 @@ public final class InsuranceDraws {
                 : 0;
     }
 
+    private static long getTimeMs(ExchangeState state, int bucket) {
+        return GlobalRecord.INSURANCE_DRAW_TIMES_MS.get(bucket).get(state.global);
+    }
+
     private static boolean isOpen(ExchangeState state, int bucket) {
-        long timeMs = GlobalRecord.INSURANCE_DRAW_TIMES_MS.get(bucket).get(state.global);
+        long timeMs = getTimeMs(state, bucket);
         return timeMs != 0 && state.getSteadyMs() - timeMs < getWindowMs(state);
     }
 

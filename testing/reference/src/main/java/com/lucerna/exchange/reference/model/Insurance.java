@@ -4,6 +4,7 @@ import static com.lucerna.exchange.reference.model.Arithmetic.divideFloor;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +30,6 @@ final class Insurance {
     private static final class ClaimMarket {
         final int marketId;
         long draw;
-        long drawTimeMinutes;
 
         ClaimMarket(int marketId) {
             this.marketId = marketId;
@@ -39,6 +39,7 @@ final class Insurance {
     private final ExchangeState state;
     private final Map<Integer, Long> claimsByAccount = new TreeMap<>();
     private final Map<Integer, ClaimMarket> claimMarketsByAccount = new TreeMap<>();
+    private final Map<Integer, Long> drawTimesMsByAccount = new TreeMap<>();
     private final List<Bucket> buckets =
             Stream.generate(Bucket::new).limit(BUCKET_COUNT).toList();
     private final Map<Integer, Long> excessesByMarket = new TreeMap<>();
@@ -103,9 +104,13 @@ final class Insurance {
         }
         long maxPart = change > 0 && state.staleMarks.hasStalePosition(account) ? getClaim(account) : Long.MAX_VALUE;
         ClaimMarket claimMarket = claimMarketsByAccount.get(account.id);
+        if (getClaim(account) == 0 && state.hasRules(RulesVersion.V6)) {
+            recordDrawTime(account);
+        }
+        long drawTimeMs = getDrawTimeMs(account);
         addToClaim(account, change);
         if (change < 0 && claimMarket != null) {
-            releaseCover(claimMarket, -change);
+            releaseCover(claimMarket, -change, drawTimeMs);
             return;
         }
         Map<Integer, Long> weights =
@@ -124,7 +129,7 @@ final class Insurance {
             long part =
                     divideFloor(multiply(amount, weight.getValue()), weightSum).longValueExact();
             int marketId = weight.getKey();
-            long draw = chargeMarket(marketId, Long.signum(change) * part, part);
+            long draw = chargeMarket(marketId, Long.signum(change) * part, part, drawTimeMs);
             if (part > maxPart) {
                 maxPart = part;
                 if (claimMarket == null || claimMarket.marketId != marketId) {
@@ -133,7 +138,7 @@ final class Insurance {
                 }
             }
             if (draw > 0 && claimMarket != null && claimMarket.marketId == marketId) {
-                addClaimDraw(claimMarket, draw);
+                addClaimDraw(account, claimMarket, draw);
             }
             amount -= part;
             weightSum -= weight.getValue();
@@ -144,27 +149,43 @@ final class Insurance {
     private void addToClaim(Account account, long amount) {
         if (claimsByAccount.merge(account.id, amount, Math::addExact) == 0) {
             claimMarketsByAccount.remove(account.id);
+            drawTimesMsByAccount.remove(account.id);
         }
     }
 
-    private long getRefundableDraw(ClaimMarket claimMarket) {
-        return state.steadyMs < claimMarket.drawTimeMinutes * 60_000 + windowMs ? claimMarket.draw : 0;
+    private void recordDrawTime(Account account) {
+        drawTimesMsByAccount.put(account.id, Math.min(state.steadyMs / 60_000, Integer.MAX_VALUE) * 60_000);
     }
 
-    private void addClaimDraw(ClaimMarket claimMarket, long amount) {
-        if (getRefundableDraw(claimMarket) == 0) {
+    private long getDrawTimeMs(Account account) {
+        return drawTimesMsByAccount.getOrDefault(account.id, 0L);
+    }
+
+    private long getRefundableDraw(ClaimMarket claimMarket, long drawTimeMs) {
+        return state.steadyMs < drawTimeMs + windowMs ? claimMarket.draw : 0;
+    }
+
+    private void addClaimDraw(Account account, ClaimMarket claimMarket, long amount) {
+        if (getRefundableDraw(claimMarket, getDrawTimeMs(account)) == 0) {
             claimMarket.draw = 0;
-            claimMarket.drawTimeMinutes = Math.min(state.steadyMs / 60_000, Integer.MAX_VALUE);
+            recordDrawTime(account);
         }
         claimMarket.draw = Math.min(claimMarket.draw + amount, (1L << 48) - 1);
     }
 
-    private void releaseCover(ClaimMarket claimMarket, long amount) {
+    /** Returns the buckets from {@code startMs} forwards, and then the others backwards. */
+    private List<Bucket> sortBuckets(long startMs) {
+        return buckets.stream()
+                .sorted(Comparator.comparing((Bucket bucket) -> bucket.timeMs < startMs)
+                        .thenComparingLong(bucket -> Math.abs(bucket.timeMs - startMs)))
+                .toList();
+    }
+
+    private void releaseCover(ClaimMarket claimMarket, long amount, long drawTimeMs) {
         int marketId = claimMarket.marketId;
         long finalReserve = reserve - Math.max(0, amount - excessesByMarket.getOrDefault(marketId, 0L));
-        claimMarket.draw += chargeMarket(marketId, -amount, getRefundableDraw(claimMarket));
-        for (int age = 0; age < BUCKET_COUNT; age++) {
-            Bucket bucket = getBucket(age);
+        claimMarket.draw += chargeMarket(marketId, -amount, getRefundableDraw(claimMarket, drawTimeMs), drawTimeMs);
+        for (Bucket bucket : sortBuckets(drawTimeMs)) {
             long refund = isOpen(bucket) ? Math.min(bucket.total, reserve - finalReserve) : 0;
             bucket.total -= refund;
             reserve -= refund;
@@ -200,6 +221,7 @@ final class Insurance {
         long timeMs = buckets.stream().mapToLong(bucket -> bucket.timeMs).max().orElseThrow();
         long total = computeDrawnTotal();
         claimMarketsByAccount.clear();
+        drawTimesMsByAccount.clear();
         buckets.forEach(bucket -> resetBucket(bucket, 0));
         buckets.getFirst().total = total;
         buckets.getFirst().timeMs = timeMs;
@@ -216,16 +238,15 @@ final class Insurance {
     }
 
     /** Returns the change of the market's draws, which is at least {@code -maxRefund}. */
-    private long chargeMarket(int marketId, long amount, long maxRefund) {
+    private long chargeMarket(int marketId, long amount, long maxRefund, long drawTimeMs) {
         long excess = excessesByMarket.getOrDefault(marketId, 0L);
         long draw = 0;
         if (amount > 0) {
             draw = Math.clamp(Math.min(computeCap() - getDrawnAmount(marketId), state.fund.cash - reserve), 0, amount);
-            addToBucket(getBucket(0), marketId, draw);
+            addToBucket(getPresentBucket(), marketId, draw);
         }
-        for (int age = 0; age < BUCKET_COUNT && amount < 0; age++) {
-            Bucket bucket = getBucket(age);
-            if (isOpen(bucket) || !state.hasRules(RulesVersion.V6)) {
+        for (Bucket bucket : sortBuckets(drawTimeMs)) {
+            if (amount < 0 && bucket.timeMs >= drawTimeMs && (isOpen(bucket) || !state.hasRules(RulesVersion.V6))) {
                 long refund = Math.clamp(
                         draw + Math.min(maxRefund, -amount - excess),
                         0,
@@ -248,19 +269,19 @@ final class Insurance {
     }
 
     private void openBucket() {
-        if (!isOpen(getBucket(0))) {
-            resetBucket(getBucket(0), state.steadyMs);
+        if (!isOpen(getPresentBucket())) {
+            resetBucket(getPresentBucket(), state.steadyMs);
             if (!state.hasRules(RulesVersion.V6)) {
                 excessesByMarket.clear();
             }
         } else if (state.hasRules(RulesVersion.V6)) {
-            getBucket(0).timeMs = state.steadyMs;
+            getPresentBucket().timeMs = state.steadyMs;
         }
     }
 
-    private Bucket getBucket(int age) {
+    private Bucket getPresentBucket() {
         long number = state.hasRules(RulesVersion.V6) ? state.steadyMs / Math.ceilDiv(windowMs, 8) : 0;
-        return buckets.get(Math.floorMod(number - age, BUCKET_COUNT));
+        return buckets.get(Math.floorMod(number, BUCKET_COUNT));
     }
 
     private static void addToBucket(Bucket bucket, int marketId, long amount) {

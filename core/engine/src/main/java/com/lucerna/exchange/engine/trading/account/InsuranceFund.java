@@ -92,13 +92,18 @@ public final class InsuranceFund {
         long extension = claimExtension(account);
         int claimMarketId = AccountExtensionRecord.CLAIM_MARKET_ID.get(extension);
         long claimDraw = getRefundableDraw(extension);
+        if (accounts.getInsuranceClaim(account) == 0 && state.getRules().slidesInsuranceWindow()) {
+            recordDrawTime(extension);
+        }
+        long drawTimeMs = getDrawTimeMs(extension);
         addToClaim(account, change);
         if (change < 0 && claimMarketId != 0) {
-            reduceClaimDraw(extension, releaseCover(state.markets.getMarket(claimMarketId), -change, claimDraw));
+            reduceClaimDraw(
+                    extension, releaseCover(state.markets.getMarket(claimMarketId), -change, claimDraw, drawTimeMs));
         } else if (AccountRecord.POSITION_COUNT.get(account) == 0) {
             addToReserve(Math.clamp(change, 0, getFreeCash()));
         } else {
-            addToReserve(divideAmongMarkets(account, change));
+            addToReserve(divideAmongMarkets(account, change, drawTimeMs));
         }
     }
 
@@ -144,7 +149,7 @@ public final class InsuranceFund {
     }
 
     /** Charges {@code change} to the account's markets by their losses, or else by notional. Returns the sum of their draws. */
-    private long divideAmongMarkets(long account, long change) {
+    private long divideAmongMarkets(long account, long change, long drawTimeMs) {
         if (change > 0) {
             InsuranceDraws.openBucket(state);
         }
@@ -173,7 +178,7 @@ public final class InsuranceFund {
             market.prepareWrite();
             long draw = change > 0
                     ? chargeMarket(market, part, cap, getFreeCash() - drawSum)
-                    : -refundMarket(market, part, part);
+                    : -refundMarket(market, part, part, drawTimeMs);
             if (draw > 0 && marketId == AccountExtensionRecord.CLAIM_MARKET_ID.get(extension)) {
                 addClaimDraw(extension, draw);
             }
@@ -193,10 +198,10 @@ public final class InsuranceFund {
     }
 
     /** Takes {@code amount} back from the market's excess first, and returns the part that lowers its draw, up to {@code maxRefund}. */
-    private long refundMarket(Market market, long amount, long maxRefund) {
+    private long refundMarket(Market market, long amount, long maxRefund, long drawTimeMs) {
         long excessPart = Math.min(amount, MarketRecord.INSURANCE_EXCESS.get(market.record));
         MarketRecord.INSURANCE_EXCESS.add(market.record, -excessPart);
-        return InsuranceDraws.refundDraws(state, market, Math.min(maxRefund, amount - excessPart));
+        return InsuranceDraws.refundDraws(state, market, Math.min(maxRefund, amount - excessPart), drawTimeMs);
     }
 
     /**
@@ -204,29 +209,37 @@ public final class InsuranceFund {
      * its present markets would give the cover to their other claims. Returns the refund to {@code market}, which is at most {@code
      * claimDraw}, because its other draws belong to other claims.
      */
-    private long releaseCover(Market market, long amount, long claimDraw) {
+    private long releaseCover(Market market, long amount, long claimDraw, long drawTimeMs) {
         market.prepareWrite();
         long cover = Math.max(0, amount - MarketRecord.INSURANCE_EXCESS.get(market.record));
-        long refund = refundMarket(market, amount, claimDraw);
+        long refund = refundMarket(market, amount, claimDraw, drawTimeMs);
         // The rest may be a draw of another market. It must not count toward the cap both as a draw and as free cash.
-        InsuranceDraws.reduceTotal(state, cover - refund);
+        InsuranceDraws.reduceTotal(state, cover - refund, drawTimeMs);
         addToReserve(-cover);
         return refund;
     }
 
     /** Returns 0 once the claim's first draw may have left the window. */
     private long getRefundableDraw(long extension) {
-        long ageMs = state.getSteadyMs() - MINUTE_MS * AccountExtensionRecord.CLAIM_DRAW_TIME_MINUTES.get(extension);
+        long ageMs = state.getSteadyMs() - getDrawTimeMs(extension);
         return ageMs < getWindowMs() ? AccountExtensionRecord.CLAIM_DRAW.get(extension) : 0;
     }
 
     private void addClaimDraw(long extension, long amount) {
         long claimDraw = getRefundableDraw(extension);
         if (claimDraw == 0) {
-            AccountExtensionRecord.CLAIM_DRAW_TIME_MINUTES.set(
-                    extension, (int) Math.min(Integer.MAX_VALUE, state.getSteadyMs() / MINUTE_MS));
+            recordDrawTime(extension);
         }
         AccountExtensionRecord.CLAIM_DRAW.set(extension, Math.min(MAX_CLAIM_DRAW, claimDraw + amount));
+    }
+
+    private void recordDrawTime(long extension) {
+        AccountExtensionRecord.CLAIM_DRAW_TIME_MINUTES.set(
+                extension, (int) Math.min(Integer.MAX_VALUE, state.getSteadyMs() / MINUTE_MS));
+    }
+
+    private static long getDrawTimeMs(long extension) {
+        return MINUTE_MS * AccountExtensionRecord.CLAIM_DRAW_TIME_MINUTES.get(extension);
     }
 
     private static void reduceClaimDraw(long extension, long amount) {
