@@ -13,7 +13,7 @@ The amount alone is not enough: after a halt longer than the window, the refund 
 **Cost.** Two more fields for an account with a claim, which a return to rules version 5 drops. A draw that is in doubt stays for its window, so that market's winners can get a haircut earlier.
 That applies to a draw from before the market became the claim market, and to later draws of a claim whose first draw has expired. The time is in whole minutes, so a window under a minute can keep every such draw.
 
-**Not changed.** The whole fall still lowers the claim market's `excess` first, which can include that of another open claim. A refund still takes the latest bucket first. Neither was tested for a loss.
+**Not changed.** The whole fall still lowers the claim market's `excess` first, which can [include that of another open claim](r6-engine2-01-ended-claim-lowers-other-excess.md). A refund still took the latest bucket first, which was [fixed later](r6-clients5-02-refund-shortens-paid-draw.md).
 
 **Tests.** `ProvisionalDeficitScenarioTest.endedClaimKeepsThePaidDrawOfAnotherClaim` and `endedClaimWhoseDrawHasExpiredKeepsALaterDraw`.
 The tester's script now ends with a fund of 132.73, and market 1's draws stay at 99.33 when the halted market reopens.
