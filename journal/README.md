@@ -13,6 +13,8 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-cluster4-02-short-account-replay-delays-results](bugs/r6-cluster4-02-short-account-replay-delays-results.md) | open | An `ACCOUNT` replay of under 131,072 events can delay results |
 | [r6-engine-lead-08-trimming-has-no-budget](bugs/r6-engine-lead-08-trimming-has-no-budget.md) | open | Removals of reduce-only and tied orders have no budget |
 | [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | open | A return to earlier rules forgets transfer ids |
+| [r6-engine2-01-ended-claim-lowers-other-excess](bugs/r6-engine2-01-ended-claim-lowers-other-excess.md) | open | A hedger's cover from a third market pays a gap beyond the cap |
+| [r6-engine2-02-longer-window-refunds-expired-draw](bugs/r6-engine2-02-longer-window-refunds-expired-draw.md) | open | After a longer insurance window is set, an ended claim erases a paid draw |
 | [r6-engine5-01-return-exposes-order-collateral](bugs/r6-engine5-01-return-exposes-order-collateral.md) | open | A return to rules version 5 lets a gap take an order's collateral |
 | [r6-k04-stale-mark-liquidates-hedged-account](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | open | A mark from before an outage liquidates a hedged account |
 | [r6-k07-deposit-repeats-after-accept-loss](bugs/r6-k07-deposit-repeats-after-accept-loss.md) | open | A deposit executed twice after `registry --accept-loss` |
@@ -42,9 +44,11 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | open | A return to rules version 4 resets the insurance cap |
 | [r6-ops2-lead-01-unnoticed-rollback](bugs/r6-ops2-lead-01-unnoticed-rollback.md) | open | After an unnoticed rollback, the missing operator erases later orders |
 | [r6-ops3-lead-exhausted-operator-blames-archives](bugs/r6-ops3-lead-exhausted-operator-blames-archives.md) | open | A partitioned operator that is retired or has an exhausted log advises declaring the archives lost |
+| [r6-ops5-lead-state-files-lack-checksums](bugs/r6-ops5-lead-state-files-lack-checksums.md) | open | A changed digit in `history.toml`, `expired-before` or `truncated-from` is accepted |
 | [r6-record-lead-02-no-upgrade-at-distant-sites](bugs/r6-record-lead-02-no-upgrade-at-distant-sites.md) | open | Between sites that are 100 ms apart, every upgrade aborts |
 | [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | open | While one site is lost, a new cluster never recovers |
 | [r6-record3-06-declared-loss-reissues-secret](bugs/r6-record3-06-declared-loss-reissues-secret.md) | open | After `declare-lost`, a lost key's secret opens another account, and a revoked key works |
+| [r6-record5-03-balance-proof-goes-back](bugs/r6-record5-03-balance-proof-goes-back.md) | open | A balance proof can be of an earlier epoch than the last one, or missing |
 | [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Rejections defeat the search for margin waivers |
 | [r6-registry-two-lost-logs-elect-no-leader](bugs/r6-registry-two-lost-logs-elect-no-leader.md) | open | No registry replica leads after two have lost their Raft logs |
 | [r6-restore-lead-two-lost-sites](bugs/r6-restore-lead-two-lost-sites.md) | open | After the loss of two sites with their addresses, no procedure applies |
@@ -99,6 +103,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-clients3-lead-page-keeps-removed-gateways](bugs/r6-clients3-lead-page-keeps-removed-gateways.md) | fixed | An open page never learns of added gateways |
 | [r6-clients3-lead-ticker-ignores-added-archive](bugs/r6-clients3-lead-ticker-ignores-added-archive.md) | fixed | A ticker stays partial after the first archive is added |
 | [r6-clients5-01-page-hides-keys-without-registry](bugs/r6-clients5-01-page-hides-keys-without-registry.md) | fixed | Without the registry, the page shows an empty list of keys, or no account at all |
+| [r6-clients5-02-refund-shortens-paid-draw](bugs/r6-clients5-02-refund-shortens-paid-draw.md) | fixed | The end of a hedger's claim makes a later, paid draw expire early |
 | [r6-cluster2-01-restarted-standby-awaits-excluded-gateway](bugs/r6-cluster2-01-restarted-standby-awaits-excluded-gateway.md) | fixed | After a site's loss, one restart of a new operator blocks the upgrade |
 | [r6-cluster2-lead-no-move-after-handoff](bugs/r6-cluster2-lead-no-move-after-handoff.md) | fixed | No `move-node` works between the handoff and the gateways' restart |
 | [r6-cluster2-leads](bugs/r6-cluster2-leads.md) | fixed | Four leads in the gateway and the operator |
@@ -134,6 +139,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-engine-lead-07-relisted-market-keeps-last-price](bugs/r6-engine-lead-07-relisted-market-keeps-last-price.md) | fixed | A relisted market keeps its last price |
 | [r6-engine4-01-ended-claim-erases-paid-draws](bugs/r6-engine4-01-ended-claim-erases-paid-draws.md) | fixed | The end of a hedger's apparent deficit erases a market's paid draws |
 | [r6-engine5-02-refrozen-market-ends-scan-pause](bugs/r6-engine5-02-refrozen-market-ends-scan-pause.md) | fixed | Halting a reopened market ends the protection after an outage |
+| [r6-engine5-03-cancel-only-freezes-mixed-marks](bugs/r6-engine5-03-cancel-only-freezes-mixed-marks.md) | fixed | Cancel-only mode freezes a mix of prices if the markets were not open at the outage |
 | [r6-feed-01-fills-overwrite-account-events](bugs/r6-feed-01-fills-overwrite-account-events.md) | fixed | The copies of the fills shorten the history of account events |
 | [r6-fence3-01-fence-rejects-later-history](bugs/r6-fence3-01-fence-rejects-later-history.md) | fixed | The fence of a declaration rejects a later history |
 | [r6-fence3-lead-04-late-vote-request-deposes-leader](bugs/r6-fence3-lead-04-late-vote-request-deposes-leader.md) | fixed | A late vote request deposes a working leader |
@@ -315,6 +321,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-tools3-lead-repeated-init-deletes-later-keys](bugs/r6-tools3-lead-repeated-init-deletes-later-keys.md) | fixed | The repetition of an interrupted `init` deletes keys that it did not generate |
 | [r6-tools3-lead-retirement-forgets-interrupted-upgrade](bugs/r6-tools3-lead-retirement-forgets-interrupted-upgrade.md) | fixed | `upgrade retire` of any cluster forgets an interrupted upgrade |
 | [r6-tools5-01-keygen-before-key-restore-creates-a-voter](bugs/r6-tools5-01-keygen-before-key-restore-creates-a-voter.md) | fixed | A replacement host that generates keys before it restores them votes with an empty log |
+| [r6-tools5-02-retention-refuses-archive-removal](bugs/r6-tools5-02-retention-refuses-archive-removal.md) | fixed | With `retention_days`, `remove-archive` refuses because of an expired snapshot |
 | [r6-user-01-watched-position](bugs/r6-user-01-watched-position.md) | fixed | CCXT's `watchPositions` keeps a wrong size |
 | [r6-user-02-error-classes](bugs/r6-user-02-error-classes.md) | fixed | CCXT raises a generic error for common rejections |
 | [r6-user-03-liquidation-missing-from-orders](bugs/r6-user-03-liquidation-missing-from-orders.md) | fixed | The order history omits liquidations |
