@@ -2,7 +2,7 @@
 
 State: fixed.
 
-**Found by** a model tester, on real processes. It was the stated cost of [kb24-old-backup](kb24-old-backup.md).
+**Found by** a model tester, on real processes. It was the stated cost of [kb24-old-backup](kb24-old-backup-cannot-be-restored.md).
 
 **How it showed.** The archive was stopped for three epochs, and all operators then lost their disks. `restore` refused the archive, which ended before the registered checkpoint, and no other source existed.
 
