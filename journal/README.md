@@ -16,6 +16,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-engine2-01-ended-claim-lowers-other-excess](bugs/r6-engine2-01-ended-claim-lowers-other-excess.md) | open | A hedger's cover from a third market pays a gap beyond the cap |
 | [r6-engine2-02-longer-window-refunds-expired-draw](bugs/r6-engine2-02-longer-window-refunds-expired-draw.md) | open | After a longer insurance window is set, an ended claim erases a paid draw |
 | [r6-engine5-01-return-exposes-order-collateral](bugs/r6-engine5-01-return-exposes-order-collateral.md) | open | A return to rules version 5 lets a gap take an order's collateral |
+| [r6-final5-02-reopened-market-is-live-at-mixed-index](bugs/r6-final5-02-reopened-market-is-live-at-mixed-index.md) | open | A market that reopens after an outage gives leverage at an index that includes an earlier report |
 | [r6-k04-stale-mark-liquidates-hedged-account](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | open | A mark from before an outage liquidates a hedged account |
 | [r6-k07-deposit-repeats-after-accept-loss](bugs/r6-k07-deposit-repeats-after-accept-loss.md) | open | A deposit executed twice after `registry --accept-loss` |
 | [r6-k11-late-retry-moves-cash-again](bugs/r6-k11-late-retry-moves-cash-again.md) | open | A withdrawal or transfer executes again after 10 minutes |
@@ -51,6 +52,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-record5-03-balance-proof-goes-back](bugs/r6-record5-03-balance-proof-goes-back.md) | open | A balance proof can be of an earlier epoch than the last one, or missing |
 | [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Rejections defeat the search for margin waivers |
 | [r6-registry-two-lost-logs-elect-no-leader](bugs/r6-registry-two-lost-logs-elect-no-leader.md) | open | No registry replica leads after two have lost their Raft logs |
+| [r6-registry5-01-log-deletion-leaves-no-majority](bugs/r6-registry5-01-log-deletion-leaves-no-majority.md) | open | A registry replica that deletes its Raft log can leave no majority |
 | [r6-restore-lead-two-lost-sites](bugs/r6-restore-lead-two-lost-sites.md) | open | After the loss of two sites with their addresses, no procedure applies |
 | [r6-rules2-06-provisional-deficit-cuts-bystander](bugs/r6-rules2-06-provisional-deficit-cuts-bystander.md) | open | A deficit that never existed empties the fund and cuts another market's winner |
 | [r6-sessions-reserved-connections-fill-a-shard](bugs/r6-sessions-reserved-connections-fill-a-shard.md) | open | 1,024 owners with 32 connections each fill a shard |
@@ -143,6 +145,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-feed-01-fills-overwrite-account-events](bugs/r6-feed-01-fills-overwrite-account-events.md) | fixed | The copies of the fills shorten the history of account events |
 | [r6-fence3-01-fence-rejects-later-history](bugs/r6-fence3-01-fence-rejects-later-history.md) | fixed | The fence of a declaration rejects a later history |
 | [r6-fence3-lead-04-late-vote-request-deposes-leader](bugs/r6-fence3-lead-04-late-vote-request-deposes-leader.md) | fixed | A late vote request deposes a working leader |
+| [r6-final5-01-reopened-empty-market-keeps-old-reports](bugs/r6-final5-01-reopened-empty-market-keeps-old-reports.md) | fixed | A market without positions that reopens after an outage keeps its old reports |
 | [r6-history-01-registry-closed-after-restore](bugs/r6-history-01-registry-closed-after-restore.md) | fixed | After the restore of a majority, the registry stayed closed |
 | [r6-history-02-adoption-without-archive](bugs/r6-history-02-adoption-without-archive.md) | fixed | An adoption without a current archive stopped trading for 120 s |
 | [r6-history-03-upgrade-with-an-archive-down](bugs/r6-history-03-upgrade-with-an-archive-down.md) | fixed | `upgrade run` with one of two archives down left every history read refused |

@@ -35,7 +35,7 @@ These are first attempts on the code of 74bb24f6. The first two rows had the mac
 
 In that seed the feed kept advancing. The check places an order at each retry, and from the third retry on the feed was exactly one event behind the read.
 So the check appears to defeat itself when a feed is slower than a read. The check now gives a feed 500 ms to reach the sequence number of a read before it adds an event, and still requires exactly that number.
-On 74bb24f6 the seed fails again with the old check, and passes with only that change, after the same 42 faults. So the check was wrong, and the feed complete.
+On 74bb24f6 the seed fails again with the old check, and passes with only that change, after the same 42 faults. So the check was wrong, and the feed reached its end without an unmarked gap. A second model read both checks, and agrees.
 
 ## Reproductions of the bugs in b9a7f895
 

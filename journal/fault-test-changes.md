@@ -465,5 +465,5 @@ The console's scenario "shows only the new exchange" now waits for the page's re
 A model tester has since read those three changes. It found the console's scenario and `SecondArchiveTest` as strict as before. The undo had also deleted `HoleFillingTest.completeIndexIsCurrentAfterARestart`, which is back.
 On its advice, `FreePortsTest` compares all 16 reservations, and `BalanceMemoryTest` allows three quarters of the heap.
 
-`ProvisionalDeficitScenarioTest.returnWithoutConsentKeepsTheCapForAnOpenClaim` first sets rules version 5, because that step now needs consent. Its assertions are the same.
+`ProvisionalDeficitScenarioTest.returnWithoutConsentKeepsTheCapForAnOpenClaim` first sets rules version 5, because that step now needs consent. A second model found it as strict. No test now attempts the return from version 6 to 4 with an open claim.
 236e20ef removed a case of `OutagePriceScenarioTest`, which [hid a regression](bugs/r6-engine5-02-refrozen-market-ends-scan-pause.md). The case is back.

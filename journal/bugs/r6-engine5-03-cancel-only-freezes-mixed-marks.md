@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** Under rules version 6, a market that reopens during the grace period counts as open at that time.
 
-**Cost.** Its reports from before the outage are then stale, so it gives no leverage until its next price, like the other open markets.
+**Cost.** Its reports from before the outage are then stale, so it gives no leverage until its next price, like the other open markets. [One case](r6-final5-02-reopened-market-is-live-at-mixed-index.md) still does.
 
 **Test.** `OutagePriceScenarioTest.modeChangeAfterAnOpeningFreezesNoOutdatedMark`. Its first version passed without the fix, because it opened the markets in the millisecond at which the outage ended.

@@ -15,7 +15,7 @@ The lost journals were not the cause: two replicas that lose only `registry.db` 
 **Fix.** A follower takes its base's term from the request that requires the copy. If the leader has an entry at or below the follower's base with a later term than the base, the two logs have different histories.
 The follower then deletes its log, keeps its journal, and joins like any replica without a log.
 
-**Cost.** None is known. A base with the term 0 that an earlier release has stored still needs one commit by the other two replicas.
+**Cost.** The deletion [can leave no majority](r6-registry5-01-log-deletion-leaves-no-majority.md). A base with the term 0 that an earlier release has stored still needs one commit by the other two replicas.
 
 **Failed attempt.** A comparison of only the entries below the base left the tester's run without service.
 

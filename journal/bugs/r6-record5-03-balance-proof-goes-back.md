@@ -8,7 +8,7 @@ State: open.
 Each lasted under 3 s at epochs of 2 or 3 s. The tests show both answers after a plain failover, before the followers have copied the balances. Every such proof is true for the epoch that it names.
 
 **Cause.** The balances are no part of the journal. A leader serves them as soon as it has them, and followers poll for them every 500 ms. A new leader serves whatever its `BalanceStore` has, and reports a missing tree like a missing account.
-`ConfirmingRoutes` exempts the route from the receipts, so an old disk is not noticed either. Operators upload each epoch's balances once, so by reading, the state lasts until the next checkpoint.
+`ConfirmingRoutes` exempts the route from the receipts, so an old disk is not noticed either. Operators upload each epoch's balances once, so the state lasts until the next checkpoint. A second model tester measured a whole epoch of 20 s after a SIGTERM of the leader, in two of three runs.
 
 **What a fix needs.** No fix was tried.
 

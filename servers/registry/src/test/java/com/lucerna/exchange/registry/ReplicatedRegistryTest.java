@@ -209,6 +209,29 @@ class ReplicatedRegistryTest {
 
     @Test
     void deletesALogWhoseBaseConflictsWithALeaderThatCannotCommit() throws IOException {
+        Path logDirectory = startReplicaFromBeforeAllLogsWereReplaced();
+
+        cluster.waitUntil("replicaId=2 has deleted its log", () -> Files.notExists(logDirectory));
+        cluster.startReplicas(1);
+        checkTransfers();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-registry5-01-log-deletion-leaves-no-majority", message = "a leader among two replicas")
+    void replicaFromBeforeAllLogsWereReplacedFormsAMajority() throws IOException {
+        Path logDirectory = startReplicaFromBeforeAllLogsWereReplaced();
+
+        cluster.waitUntil(
+                "replicaId=0 leads, or replicaId=2 has no log",
+                () -> cluster.getStored(0).isLeader() || Files.notExists(logDirectory));
+
+        assertThat(cluster.getStored(0).isLeader())
+                .as("a leader among two replicas")
+                .isTrue();
+    }
+
+    /** Launches it as replica 2, beside the current replica 0, and returns its log's directory. */
+    private Path startReplicaFromBeforeAllLogsWereReplaced() throws IOException {
         startAndFundVault();
         cluster.stopReplicas(2);
         transferBeyondRetainedEntries();
@@ -224,11 +247,7 @@ class ReplicatedRegistryTest {
 
         cluster.launchReplica(0);
         cluster.launchReplica(2);
-
-        Path logDirectory = cluster.getDataDirectory(2).resolve(RaftJournal.LOG_DIRECTORY_NAME);
-        cluster.waitUntil("replicaId=2 has deleted its log", () -> Files.notExists(logDirectory));
-        cluster.startReplicas(1);
-        checkTransfers();
+        return cluster.getDataDirectory(2).resolve(RaftJournal.LOG_DIRECTORY_NAME);
     }
 
     private void deleteLog(int id) {

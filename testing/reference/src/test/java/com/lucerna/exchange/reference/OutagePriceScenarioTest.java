@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -172,6 +173,45 @@ final class OutagePriceScenarioTest extends ScenarioSupport {
 
         assertThat(takeMessages(BalanceEventDecoder.class)).isEmpty();
         assertThat(driver.queryMarket(2).markPriceTicks()).isEqualTo(convertToTicks(70));
+    }
+
+    @Test
+    void emptyMarketThatReopensGivesNoLeverageAtAPriceFromBeforeTheOutage() {
+        var thirdParameters = new MarketParameters(3);
+        thirdParameters.indexTimeoutMs = 60_000;
+        driver.administerExchange(thirdParameters.encodeCommand());
+        reportPrice(3, 100);
+        driver.administerExchange(Commands.encodeMarketMode(3, MarketMode.CANCEL_ONLY));
+        driver.advanceTime(6_000);
+        driver.advanceTimeWithoutOutage(2_000);
+        driver.administerExchange(Commands.encodeMarketMode(3, MarketMode.OPEN));
+
+        assertThat(placeLeveragedBid(3, 100)).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
+        reportPrice(3, 100);
+        assertThat(placeOrder(D, Side.BUY, 100, 100, order -> order.marketId = 3)
+                        .code())
+                .isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r6-final5-02-reopened-market-is-live-at-mixed-index", message = "a leveraged order")
+    void marketThatReopensGivesNoLeverageAtAnIndexWithAReportFromBeforeTheOutage() {
+        reportPrice(B, 1, 100);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.CANCEL_ONLY));
+        driver.advanceTime(6_000);
+        driver.advanceTimeWithoutOutage(2_000);
+        reportPrice(B, 1, 70);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+
+        assertThat(placeLeveragedBid(1, 85))
+                .as("a leveraged order at the mixed index")
+                .isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
+    }
+
+    private ResultCode placeLeveragedBid(int marketId, int price) {
+        createTrader(D, 2_000);
+        return placeOrder(D, Side.BUY, 100, price, order -> order.marketId = marketId)
+                .code();
     }
 
     @ParameterizedTest

@@ -18,7 +18,7 @@ public final class OutagePrices {
         }
     }
 
-    /** Must precede the opening of a market with a frozen mark. During the grace period its reports then expire as if it had been open. */
+    /** Must precede the reopening of a market. During the grace period its reports then expire as if it had been open. */
     public static void expireReportsAtOpening(ExchangeState state, Market market) {
         if (isProtectionActive(state) && state.getRules().expiresReportsAtOpening()) {
             state.markets.recordOutageEnd(market, getOutageEndMs(state));

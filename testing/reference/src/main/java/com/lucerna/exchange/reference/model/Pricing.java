@@ -133,13 +133,15 @@ final class Pricing {
         if (market.mode == MarketMode.DELISTED) {
             fixPrice(market, 0);
             market.lastPriceTicks = state.hasRules(RulesVersion.V6) ? 0 : market.lastPriceTicks;
-        } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
+        } else if (mode == MarketMode.OPEN && market.mode != MarketMode.OPEN) {
             if (state.hasRules(RulesVersion.V6) && state.steadyMs < state.graceEndTimeMs) {
                 market.outageEndTimeMs = state.graceEndTimeMs - 30_000;
             }
-            resumeMarket(market);
-            recordMarkSources(market);
-            moveMark(market, computeMarkTicks(market), true, false);
+            if (isMarkFrozen(market)) {
+                resumeMarket(market);
+                recordMarkSources(market);
+                moveMark(market, computeMarkTicks(market), true, false);
+            }
         }
         if (mode == MarketMode.HALTED) {
             market.dropQueuedPrices();

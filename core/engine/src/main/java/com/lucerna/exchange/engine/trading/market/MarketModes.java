@@ -76,8 +76,8 @@ public final class MarketModes {
 
     private void changeMode(Market market, MarketMode mode) {
         boolean wasDelisted = market.hasMode(MarketMode.DELISTED);
-        boolean unfreezesMark = !wasDelisted && mode == MarketMode.OPEN && oracle.isMarkFrozen(market);
-        if (unfreezesMark) {
+        boolean wasFrozen = oracle.isMarkFrozen(market);
+        if (mode == MarketMode.OPEN && !wasDelisted && !market.hasMode(MarketMode.OPEN)) {
             OutagePrices.expireReportsAtOpening(state, market);
         }
         state.markets.setMode(market, mode);
@@ -90,7 +90,7 @@ public final class MarketModes {
             if (state.getRules().clearsLastPriceAtRelisting()) {
                 state.markets.setLastPrice(market, 0, /* isCurrent= */ false);
             }
-        } else if (unfreezesMark) {
+        } else if (wasFrozen && mode == MarketMode.OPEN) {
             oracle.unfreezeMark(market);
         }
         events.emitPriceEvent(market);
