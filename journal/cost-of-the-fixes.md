@@ -32,3 +32,23 @@ No run had a refusal or a violation, and every run missed some bounds. In the fi
 | p99 in those three phases | 6.0, 10.8, 3.3 | 7.9, 9.6, 9.2 |
 
 No run had a refusal, a violation or a missed bound. In the first run of 4cf8e2c the CPUs waited 74 s for their host.
+
+## Since 9953d830
+
+The commits alternated on an otherwise idle machine. No run had a refusal, a violation or a skipped check. The runs do not separate the fixes; [an earlier trace](where-the-time-goes.md) does in part.
+
+| `reference.toml`, in ms | 9953d830 | 16302015 |
+| --- | --- | --- |
+| Steal, s | 9.3, 1.4, 1.5 | 15.6, 0.7, 1.0 |
+| p50 | 0.81, 0.76, 0.76 | 2.45, 2.13, 1.92 |
+| p99 | 1.66, 1.31, 1.37 | 6.66, 3.36, 3.30 |
+| p99.9 | 2.91, 3.10, 2.77 | 11.97, 4.51, 4.26 |
+| Maximum | 8.7, 27.8, 9.0 | 98.8, 14.5, 10.3 |
+
+| `failover.toml`, shortened to 125 s: the gap in ms | 9953d830 | 16302015 |
+| --- | --- | --- |
+| After a kill | 97, 79, 64 | 71, 73, 82 |
+| After a pause | 81, 70, 71 | 97, 67, 91 |
+| After an isolation | 106, 107, 112 | 109, 112, 109 |
+
+The shortened file had phases of 68, 14 and 13 s, the pause at 100 s and the isolation at 114 s.

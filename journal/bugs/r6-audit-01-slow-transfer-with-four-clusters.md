@@ -21,6 +21,7 @@ With simulated CPU waits that give those delays, the gaps of ten seeds went from
 
 **After the fix.** On a72f2751 the command failed again in the same two clusters, with gaps of 695 and 1,736 ms, 10 s after their first faults at most. The leaders now decided after 249 and 326 ms.
 In the second case the election took 0.4 s, and acknowledgments resumed about 1 s after it; that time is unexplained. The run kept 22 of 32 cores busy on average, and a fourth cluster was still starting.
+On d5c0fe85, `--clusters 4 --faults 200 --timing --seed 9401` passed, with 15 faults of this scenario. Those are other seeds, and nothing here had changed, so the bug stays open.
 
 **Cost.** On busy CPUs, a pause of all gateways can sooner cause a needless transfer.
 

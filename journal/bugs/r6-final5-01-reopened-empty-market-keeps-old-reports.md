@@ -12,4 +12,6 @@ State: fixed.
 
 **Cost.** Such a market gives no leverage until its next price.
 
+The tester's script now fails in its set-up, because the leveraged order is refused. A copy whose markets have no index timeout shows no haircut.
+
 **Test.** `OutagePriceScenarioTest.emptyMarketThatReopensGivesNoLeverageAtAPriceFromBeforeTheOutage`.

@@ -37,6 +37,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -224,6 +225,10 @@ class ReplicatedRegistryTest {
         cluster.waitUntil(
                 "replicaId=0 leads, or replicaId=2 has no log",
                 () -> cluster.getStored(0).isLeader() || Files.notExists(logDirectory));
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+        cluster.waitUntil(
+                "replicaId=0 leads, or replicaId=2 had the time to get a new log",
+                () -> cluster.getStored(0).isLeader() || System.nanoTime() - deadlineNs > 0);
 
         assertThat(cluster.getStored(0).isLeader())
                 .as("a leader among two replicas")
