@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.lucerna.exchange</groupId>
   <artifactId>lucerna-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A replicated perpetual-futures exchange</description>
 

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- History reads (230-239), which a gateway passes to an archive. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="com.lucerna.exchange.protocol.sbe" id="6" version="5" byteOrder="littleEndian">
+                   package="com.lucerna.exchange.protocol.sbe" id="6" version="6" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <type name="ClientOrderId" primitiveType="char" length="36" characterEncoding="US-ASCII"/>

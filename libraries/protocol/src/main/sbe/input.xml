@@ -2,7 +2,7 @@
 <!-- Inputs of the engine (100-119), which the log stores, and its outputs about sessions (120-129), on the GATEWAY
      route. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="com.lucerna.exchange.protocol.sbe" id="2" version="5" byteOrder="littleEndian">
+                   package="com.lucerna.exchange.protocol.sbe" id="2" version="6" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="IgnoreReason" encodingType="uint8">

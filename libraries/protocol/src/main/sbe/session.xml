@@ -2,7 +2,7 @@
 <!-- Frames between a client and a gateway (130-169). A frame is a uint32 length and one message. Result, the market
      and account events, and DepthReply (the conflated feed) are frames too, unchanged. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="com.lucerna.exchange.protocol.sbe" id="3" version="5" byteOrder="littleEndian">
+                   package="com.lucerna.exchange.protocol.sbe" id="3" version="6" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="RefusalReason" encodingType="uint8">

@@ -3,7 +3,7 @@
      lots; rates are parts per million (Ppm) or per billion (Ppb); times are log time in Unix milliseconds. Markets
      are numbered from 1. docs/trading-rules.md defines the behaviour. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="com.lucerna.exchange.protocol.sbe" id="1" version="5" byteOrder="littleEndian">
+                   package="com.lucerna.exchange.protocol.sbe" id="1" version="6" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="Side" encodingType="uint8">

@@ -14,10 +14,13 @@ public final class RulesVersion {
     /** Released, like {@link #V2}. */
     public static final int V5 = 5;
 
-    /** {@code docs/trading-rules.md} describes this version, and {@link Rules} names its differences. */
+    /** Released, like {@link #V2}. */
     public static final int V6 = 6;
 
-    public static final int CURRENT = 6;
+    /** {@code docs/trading-rules.md} describes this version, and {@link Rules} names its differences. */
+    public static final int V7 = 7;
+
+    public static final int CURRENT = 7;
     public static final int PREVIOUS = CURRENT - 1;
 
     /** Version 1 has the rules and the state format of version 2, so data stored under either opens. */
@@ -27,7 +30,7 @@ public final class RulesVersion {
 
     /** Returns the latest version of the SBE schemas that the engine accepts and emits under these rules. */
     public static int getMessageVersion(int rulesVersion) {
-        return Math.clamp(rulesVersion - 1, 1, 5);
+        return Math.clamp(rulesVersion - 1, 1, 6);
     }
 
     public static boolean isSupported(int rulesVersion) {

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * commands all meet in one small book, so that a cache which outlives a step decides a result.
  */
 @ParameterizedClass
-@ValueSource(ints = {RulesVersion.V4, RulesVersion.V5, RulesVersion.CURRENT})
+@ValueSource(ints = {RulesVersion.V4, RulesVersion.V5, RulesVersion.V6, RulesVersion.CURRENT})
 final class ClockDifferentialTest {
     private static final List<Integer> ACCOUNT_IDS = List.of(2, 3, 4, 5);
     private static final int MARK_TICKS = 10_000;

@@ -36,7 +36,15 @@ final class DifferentialTest {
     private static final int REPORTED_FAILURE_COUNT = 5;
 
     @ParameterizedTest
-    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3, RulesVersion.V4, RulesVersion.V5, RulesVersion.CURRENT})
+    @ValueSource(
+            ints = {
+                RulesVersion.V2,
+                RulesVersion.V3,
+                RulesVersion.V4,
+                RulesVersion.V5,
+                RulesVersion.V6,
+                RulesVersion.CURRENT
+            })
     void productionMatchesReferenceAndRestoredTwin(int rulesVersion) {
         List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .flatMap(seed -> LongStream.of(

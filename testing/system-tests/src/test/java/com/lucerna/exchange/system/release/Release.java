@@ -7,7 +7,8 @@ enum Release {
     FIRST("864b79da2ed973e9f535338e5d014955e1cac0ed", RulesVersion.V2, 6),
     SECOND("4cf8e2c5cfb738611ba4074781eae13bfc16320e", RulesVersion.V3, 7),
     THIRD("b9a7f895678830fb2df7191ded03d4136d574dba", RulesVersion.V4, 7),
-    FOURTH("9953d830c7df32ee2e078aa5e3a19d60183e49d9", RulesVersion.V5, 7);
+    FOURTH("9953d830c7df32ee2e078aa5e3a19d60183e49d9", RulesVersion.V5, 7),
+    FIFTH("2dc7f2086b50afc7a992d2fd5036e8acee827c8f", RulesVersion.V6, 7);
 
     final String commit;
     final int rulesVersion;
