@@ -141,3 +141,14 @@ further. These runs of b6e738c9 alternated with a build that waits 5 ms, and had
 | --- | --- | --- | --- | --- |
 | 1 ms | 67, 2, 1 | 1.10, 0.71, 0.73 | 6.24, 1.58, 1.92 | 9.9, 2.6, 3.0 |
 | 5 ms | 28, 1, 2 | 0.89, 0.77, 0.78 | 3.76, 1.86, 1.81 | 6.3, 3.7, 2.9 |
+
+## The deletion
+
+`release_before_sync` was deleted after release 2dc7f208, the last commit that has it. It could lose acknowledged orders, it was off, and it
+reached into 30 files: a flag in four messages, a query for the leader's log end, a wait for the slowest operator and a mapped file.
+
+- **An old gateway with the setting on needs no special case.** It releases early only what a frame marks with `isOnAllDisks`, and no operator sets
+  that field any more. So from the handoff on it waits for its sync. The fields and the two messages stay in the schema, which only grows.
+- **`witness-unsynced-v1` is migrated.** After a kill it can be the only record of a release, so `EarlyReleaseFile` adds it to the synced state at the first start, and then deletes it.
+- **The key is refused** like any unknown one. Ignoring it would keep a setting that does nothing.
+- **Tests.** `WatermarkRollbackTest` has the rollback cases of `UnsyncedReleaseTest`, under the remaining rule. `GatewayDiskTest` has its limit of 10 ms with all operators up again.

@@ -21,4 +21,4 @@ Together with [the logged hashes](r6-k17-unchecked-replay-tail.md), it raised th
 
 The reproduction waits for an acknowledgment during the stall, which no longer comes. A copy applies the same faults after its last attempt, and checks the last acknowledged order.
 
-**Tests.** `UnsyncedReleaseTest.defaultRuleLosesNothingInAPowerLossWithCopiesFromAfterTheLastSync`. The other tests of that class and `ReleaseWindowTest` now turn the setting on, and are otherwise unchanged.
+**Tests.** `WatermarkRollbackTest.losesNothingInAPowerLossWithCopiesFromAfterTheLastSync`. The setting was later [deleted](../release-rule.md#the-deletion).

@@ -13,9 +13,6 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param maxClientQueueBytes the unread output at which a client is disconnected
  * @param maxTotalClientQueueBytes the unread output of all clients at which far shorter queues are disconnected too
  * @param drainTimeoutMs how long clients have to move after the last of them was told that the gateway will stop
- * @param releaseBeforeSync whether an entry that every operator has synced may leave up to 100 ms ahead of the gateway's own sync. That
- *     halves the median latency on a shared disk. It is off because a power loss of the gateway can then hide rolled-back operator disks,
- *     and acknowledged orders are lost (journal/bugs/r6-k01-release-before-gateway-sync.md)
  */
 public record GatewaySettings(
         int maxConnections,
@@ -27,14 +24,13 @@ public record GatewaySettings(
         int cancelBudgetFactor,
         int maxClientQueueBytes,
         long maxTotalClientQueueBytes,
-        int drainTimeoutMs,
-        boolean releaseBeforeSync) {
+        int drainTimeoutMs) {
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(32_768, 32 << 20, 800, 500, 10_000, 1_000, 2, 16 << 20, 256 << 20, 3_000, false);
+            new GatewaySettings(32_768, 32 << 20, 800, 500, 10_000, 1_000, 2, 16 << 20, 256 << 20, 3_000);
 
     /** The defaults with little memory, for simulations and tests. */
     public static final GatewaySettings SMALL =
-            new GatewaySettings(256, 256 << 10, 800, 500, 10_000, 1_000, 2, 1 << 20, 16 << 20, 3_000, false);
+            new GatewaySettings(256, 256 << 10, 800, 500, 10_000, 1_000, 2, 1 << 20, 16 << 20, 3_000);
 
     public GatewaySettings {
         checkRange("input_queue_bytes", inputQueueBytes, 256 << 10, 1 << 30);
@@ -50,20 +46,5 @@ public record GatewaySettings(
         checkRange("max_client_queue_bytes", maxClientQueueBytes, 1 << 20, 1 << 30);
         checkRange("max_total_client_queue_bytes", maxTotalClientQueueBytes, maxClientQueueBytes, Long.MAX_VALUE);
         checkRange("drain_timeout_ms", drainTimeoutMs, 0, 600_000);
-    }
-
-    public GatewaySettings withReleaseBeforeSync(boolean isEnabled) {
-        return new GatewaySettings(
-                maxConnections,
-                inputQueueBytes,
-                holdTimeoutMs,
-                maxQueueDelayMs,
-                loginTimeoutMs,
-                defaultRequestsPerSecond,
-                cancelBudgetFactor,
-                maxClientQueueBytes,
-                maxTotalClientQueueBytes,
-                drainTimeoutMs,
-                isEnabled);
     }
 }

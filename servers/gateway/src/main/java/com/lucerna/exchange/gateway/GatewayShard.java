@@ -77,12 +77,7 @@ public final class GatewayShard implements Agent {
         nextTickNs = systemClock.nanoTime();
         clock.update(nextTickNs);
         metrics = new ShardMetrics(gateway.getMetrics().withLabel("shard", shardIndex));
-        gate = new ReleaseGate(
-                shardId,
-                gateway.getWatermarkStore(),
-                settings.holdTimeoutMs(),
-                settings.releaseBeforeSync(),
-                systemClock);
+        gate = new ReleaseGate(shardId, gateway.getWatermarkStore(), settings.holdTimeoutMs(), nextTickNs);
         var linkContext = new OperatorLink.Context(
                 shardId, gateway.getHistory().historyId(), network, clock, gateway.getWallClock(), gate);
         var clusterListener = new ClusterListener();

@@ -342,7 +342,7 @@ final class ReadService {
     private void onArchiveReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
         PendingRead pending = readsByQueryId.get(queryId);
         if (pending == null
-                || position <= Math.max(pending.minPosition, parts.cluster().getReleasablePosition())) {
+                || position <= Math.max(pending.minPosition, parts.cluster().getSyncedPosition())) {
             onFollowerReply(queryId, position, buffer, offset, length);
             return;
         }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.gateway.cluster.ReleasedHash;
-import com.lucerna.exchange.gateway.cluster.UnsyncedWatermarks;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
@@ -18,7 +17,6 @@ import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +35,6 @@ final class ShardFixture {
     final MemoryNetwork network = new MemoryNetwork();
     final List<TestOperator> operators = new ArrayList<>();
     final ArrayDeque<MemoryNetwork.MemoryLink> relayLinks = new ArrayDeque<>();
-    final ByteBuffer unsyncedMemory = ByteBuffer.allocate(UnsyncedWatermarks.MEMORY_BYTES);
     final WatermarkStore store;
     final GatewayShard shard;
     TestOperator leader;
@@ -82,8 +79,7 @@ final class ShardFixture {
             }
             clusters.add(new ClusterEndpoints(generation, endpoints));
         }
-        store = new WatermarkStore(
-                WitnessState.EMPTY.addEntry(watermark, ReleasedHash.NONE), unsyncedMemory, this::syncUnlessStalled);
+        store = new WatermarkStore(WitnessState.EMPTY.addEntry(watermark, ReleasedHash.NONE), this::syncUnlessStalled);
         var address = InetSocketAddress.createUnresolved("gateway", 1);
         var gateway = new Gateway(
                 gatewayIndex,

@@ -93,8 +93,7 @@ final class ConsensusAgent implements Agent {
             parts.replica.wakeEngine();
             workCount++;
         }
-        workCount += parts.replica.hashOutputs()
-                + parts.verifier.verifyOutputs(parts.orderPort.hasEarlyReleasingShard(), nowNs);
+        workCount += parts.replica.hashOutputs() + parts.verifier.verifyOutputs(nowNs);
         parts.snapshots.setLogBusy(parts.log.getDurableIndex() < parts.log.getLastIndex(), nowNs);
         parts.snapshots.setEndedEpoch(parts.replica.getSubmittedState().getEpoch() - 1);
         parts.snapshots.setSignablePosition(

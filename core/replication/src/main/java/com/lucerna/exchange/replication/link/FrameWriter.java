@@ -34,7 +34,6 @@ public final class FrameWriter {
                 .term(watermark.getTerm())
                 .logIndex(watermark.getIndex())
                 .hashPrefix(watermark.getHashPrefix())
-                .isOnAllDisks(toFlag(watermark.isOnAllDisks()))
                 .putReply(reply, 0, length);
         send(link, replyEncoder);
     }

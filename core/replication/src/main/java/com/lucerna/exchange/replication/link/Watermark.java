@@ -6,7 +6,6 @@ public final class Watermark {
     private long term;
     private long index;
     private long hashPrefix;
-    private boolean isOnAllDisks;
 
     public Watermark(int generation) {
         this.generation = generation;
@@ -36,14 +35,5 @@ public final class Watermark {
 
     public long getHashPrefix() {
         return hashPrefix;
-    }
-
-    public void setOnAllDisks(boolean isNowOnAllDisks) {
-        isOnAllDisks = isNowOnAllDisks;
-    }
-
-    /** Returns whether every operator has synced the entry, so that a gateway releases its outputs without a sync. */
-    public boolean isOnAllDisks() {
-        return isOnAllDisks;
     }
 }

@@ -166,8 +166,7 @@ public final class OperatorLink {
                 .shardId(context.shardId())
                 .releasedTerm(0)
                 .releasedLogIndex(0)
-                .releasedHashPrefix(0)
-                .releasesBeforeSync(context.gate().releasesBeforeSync() ? Flag.YES : Flag.NO);
+                .releasedHashPrefix(0);
         handler.completeHello(identity.generation(), hello);
         send(hello);
     }

@@ -16,7 +16,6 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -58,19 +57,22 @@ class WatermarkSyncerTest {
     }
 
     @Test
-    void addsUnsyncedRecordsOnlyToASyncedState() throws IOException {
+    void migratesEarlyReleaseRecordsOnlyIntoASyncedState() throws IOException {
         syncEntry(startSyncer(), WATERMARK);
-        ByteBuffer record = ByteBuffer.allocate(68).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer record = ByteBuffer.allocate(128).order(ByteOrder.LITTLE_ENDIAN);
         record.asLongBuffer().put(new long[] {2, 1, 9, 90, 2, 1, 9, -5});
         var checksum = new CRC32C();
         checksum.update(record.array(), 0, 64);
         record.putInt(64, (int) checksum.getValue());
-        Files.write(directory.resolve(WatermarkSyncer.UNSYNCED_FILE_NAME), record.array(), StandardOpenOption.WRITE);
+        Path earlyReleaseFile = Files.write(directory.resolve(EarlyReleaseFile.FILE_NAME), record.array());
+        startSyncer();
+        assertThat(earlyReleaseFile).doesNotExist();
 
         WitnessState state = restartAndLoadState();
         assertThat(state.watermark()).isEqualTo(new Watermark(2, 1, 9, 90));
         assertThat(state.hash()).isEqualTo(new ReleasedHash(2, 1, 9, -5));
 
+        Files.write(earlyReleaseFile, record.array());
         Files.delete(directory.resolve("watermark.json"));
         Files.delete(directory.resolve(WitnessFile.FILE_NAME));
         assertThat(restartAndLoadState()).isEqualTo(WitnessState.EMPTY);

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
@@ -20,8 +19,6 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LeadershipRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
-import com.lucerna.exchange.protocol.sbe.LogEndQueryDecoder;
-import com.lucerna.exchange.protocol.sbe.LogEndReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
@@ -284,17 +281,6 @@ public final class OrderPort extends FrameListener {
         sendToShards(encodeCommitNotice(term, logIndex));
     }
 
-    private void sendLogEnd(Link link, long queryTimeNs) {
-        if (raft.getRole() == RaftRole.LEADER) {
-            writer.send(
-                    link,
-                    writer.begin(new LogEndReplyEncoder())
-                            .queryTimeNs(queryTimeNs)
-                            .term(raft.getTerm())
-                            .lastLogIndex(raft.getLastIndex()));
-        }
-    }
-
     private CommitNoticeEncoder encodeCommitNotice(long term, long logIndex) {
         return writer.begin(new CommitNoticeEncoder())
                 .generation(spec.getGeneration())
@@ -329,16 +315,6 @@ public final class OrderPort extends FrameListener {
             connectedCount += shard.link == null ? 0 : 1;
         }
         return connectedCount;
-    }
-
-    /** Returns whether a connected shard releases an entry sooner if every operator has synced it. */
-    public boolean hasEarlyReleasingShard() {
-        for (Shard shard : shards.getShards()) {
-            if (shard.link != null && shard.releasesBeforeSync) {
-                return true;
-            }
-        }
-        return false;
     }
 
     Shard[] getShards() {
@@ -384,7 +360,6 @@ public final class OrderPort extends FrameListener {
             ShardHelloDecoder hello = frame.decode(helloDecoder);
             Shard shard = getOwnShard(link, hello.shardId());
             witnesses.onReleasedHash(hello.releasedTerm(), hello.releasedLogIndex(), hello.releasedHashPrefix());
-            shard.releasesBeforeSync = hello.releasesBeforeSync() == Flag.YES;
             attachShard(link, shard);
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ControlHelloDecoder.TEMPLATE_ID) {
@@ -503,8 +478,6 @@ public final class OrderPort extends FrameListener {
                     handoffFrameHandler.accept(frame);
                 }
             }
-            case LogEndQueryDecoder.TEMPLATE_ID ->
-                sendLogEnd(link, frame.decode(new LogEndQueryDecoder()).queryTimeNs());
             case CommitProofDecoder.TEMPLATE_ID -> handoffFrameHandler.accept(frame);
             case ProbeReplyDecoder.TEMPLATE_ID -> {
                 reach.recordReply(frame.decode(probeDecoder).probeId(), probeDecoder.unusableMask());

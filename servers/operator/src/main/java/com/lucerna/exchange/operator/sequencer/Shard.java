@@ -31,9 +31,6 @@ final class Shard {
     /** From its last probe reply. Such a shard is heard, but may be unable to answer any client. */
     boolean isDiskUnproven;
 
-    /** From its hello. */
-    boolean releasesBeforeSync;
-
     /** Such a shard is no witness, and gets no outputs. */
     boolean isExcluded;
 

@@ -271,7 +271,7 @@ public final class LeaderFixture implements AutoCloseable {
         while (engine.doWork() + replica.hashOutputs() > 0) {
             Thread.onSpinWait();
         }
-        verifier.verifyOutputs(/* awaitsAllDisks= */ false, nowNs);
+        verifier.verifyOutputs(nowNs);
         releaser.releaseOutputs();
         appender.updateProjection(nowNs);
         sequencer.updateAcceptance();

@@ -37,7 +37,7 @@ public final class GatewayServer extends Server {
                 index,
                 config.resolveAddress(),
                 List.of(environment.identity().getMasterSecret()),
-                GatewaySettings.SMALL.withReleaseBeforeSync(environment.shape().releaseBeforeSync()),
+                GatewaySettings.SMALL,
                 directory,
                 disk.openStore(process),
                 getHost().getEpochClock(),
@@ -53,12 +53,6 @@ public final class GatewayServer extends Server {
                     scheduler.getRandom().split()));
             process.addAgent(shards.getLast());
         }
-    }
-
-    @Override
-    public Runnable cutPower() {
-        disk.dropPageCache();
-        return super.cutPower();
     }
 
     /** Fails every new write until the returned action runs. */

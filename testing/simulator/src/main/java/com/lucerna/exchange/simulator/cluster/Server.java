@@ -73,7 +73,7 @@ public abstract class Server {
     }
 
     /** Cuts the host's power until the returned action runs. */
-    public Runnable cutPower() {
+    public final Runnable cutPower() {
         return stopProcess(SimulatedProcess::cutPower);
     }
 

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.simulator.cluster;
 
-import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,7 +12,6 @@ import java.util.stream.IntStream;
  * @param latencyNs the least one-way delay of the network
  * @param syncNs the mean duration of a synced write
  * @param maxSendIntervalMs the longest time between two batches of one trader
- * @param releaseBeforeSync the gateways' setting of that name
  */
 public record Shape(
         int operatorCount,
@@ -22,28 +20,7 @@ public record Shape(
         long latencyNs,
         long syncNs,
         long logBudgetBytes,
-        long maxSendIntervalMs,
-        boolean releaseBeforeSync) {
-    /** Describes an exchange whose gateways have the default release rule. */
-    public Shape(
-            int operatorCount,
-            List<Integer> shardCounts,
-            long epochLengthMs,
-            long latencyNs,
-            long syncNs,
-            long logBudgetBytes,
-            long maxSendIntervalMs) {
-        this(
-                operatorCount,
-                shardCounts,
-                epochLengthMs,
-                latencyNs,
-                syncNs,
-                logBudgetBytes,
-                maxSendIntervalMs,
-                GatewaySettings.DEFAULTS.releaseBeforeSync());
-    }
-
+        long maxSendIntervalMs) {
     public static Shape drawShape(long seed) {
         var source = new Scheduler(~seed, null);
         RandomGenerator random = source.getRandom();
@@ -57,7 +34,6 @@ public record Shape(
                 source.drawLogUniform(30_000, 2_000_000),
                 source.drawLogUniform(100_000, 2_000_000),
                 random.nextInt(4) == 0 ? 2 << 20 : 16 << 20,
-                source.drawLogUniform(8, 80),
-                seed % 8 == 7);
+                source.drawLogUniform(8, 80));
     }
 }

@@ -1,12 +1,9 @@
 package com.lucerna.exchange.simulator.cluster;
 
-import com.lucerna.exchange.gateway.cluster.UnsyncedWatermarks;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedWitnessDisk {
     private final Scheduler scheduler;
     private final long meanSyncNs;
-    private final ByteBuffer pageCache = ByteBuffer.allocate(UnsyncedWatermarks.MEMORY_BYTES);
     private WitnessState durableState = WitnessState.EMPTY;
     private WitnessState imageState = WitnessState.EMPTY;
     private @Nullable WitnessState stateInFlight;
@@ -36,9 +32,8 @@ final class SimulatedWitnessDisk {
             durableState = stateInFlight;
         }
         stateInFlight = null;
-        durableState = UnsyncedWatermarks.addRecords(durableState, pageCache);
         // The process runs again soon after any duty cycle with work, so the sync thread needs no wake-up.
-        var store = new WatermarkStore(durableState, pageCache, () -> {});
+        var store = new WatermarkStore(durableState, () -> {});
         process.addAgent(new Agent() {
             @Override
             public int doWork() {
@@ -84,10 +79,6 @@ final class SimulatedWitnessDisk {
         return () -> failureCount--;
     }
 
-    void dropPageCache() {
-        Arrays.fill(pageCache.array(), (byte) 0);
-    }
-
     void saveImage() {
         imageState = durableState;
     }
@@ -101,7 +92,6 @@ final class SimulatedWitnessDisk {
     }
 
     private void replaceState(WitnessState state) {
-        dropPageCache();
         durableState = state;
         stateInFlight = null;
     }

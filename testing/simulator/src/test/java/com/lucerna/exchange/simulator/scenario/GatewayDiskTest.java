@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayDiskTest {
     @Test
@@ -31,12 +33,14 @@ class GatewayDiskTest {
         });
     }
 
-    @Test
-    void nothingIsAcknowledgedWhileAllGatewayDisksStallAndAnOperatorIsDown() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsAcknowledgedWhileAllGatewayDisksStall(boolean isOperatorDown) {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.waitUntilHealthy();
-            Runnable startFollower =
-                    Scripts.listFollowers(simulation).getFirst().kill();
+            Runnable startFollower = isOperatorDown
+                    ? Scripts.listFollowers(simulation).getFirst().kill()
+                    : () -> {};
             simulation.workload.setTrading(true);
             AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
             Runnable repair = FaultInjector.combineActions(
