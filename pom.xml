@@ -36,7 +36,6 @@
     <module>testing/faults</module>
     <module>testing/reference</module>
     <module>testing/checker</module>
-    <module>testing/races</module>
     <module>testing/simulator</module>
     <module>testing/tools</module>
     <module>testing/system-tests</module>

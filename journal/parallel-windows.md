@@ -1,10 +1,12 @@
 # Parallel windows
 
+They are [deleted](#deletion). The last commit that has them is 2dc7f208.
+
 ## Problem
 
 Cross margin ties all markets together, so one thread executed them all. That limits replay, restart and catch-up. The goal was
 4 million commands a second on 8 threads for a cluster's log with hashing, 3 million with client order ids, a worst case no slower
-than one thread, and 0.85 of b9a7f895's time on one thread. [The engine](../docs/engine.md#parallel-windows) describes the result.
+than one thread, and 0.85 of b9a7f895's time on one thread.
 
 ## Options
 
@@ -110,3 +112,13 @@ also had heavy steal and a change of the elections.
 - The first governor averaged its serial samples. Their first runs find the records in other CPUs' caches, which is probably why
   it kept 3 threads on 4 shared CPUs at 0.70-0.79 million a second against 1.17 on one thread.
 - The first histories missed two planted races: they had no account that was only a maker in a window, and no tight protection limit.
+
+## Deletion
+
+A window was planned by account, executed by market and settled by account. An account whose equity covered the worst outcome of its
+commands was certified, and several workers could change it. The commands of other accounts waited for their predecessors.
+
+On recorded cluster logs the windows needed seven cores to equal a better single thread, were slower than one thread on fills, and cost
+the serial path about 5%. One market that was not live stopped them all. Every new rule also had to be checked against their planner.
+So they are deleted, with `engine_thread_count`, `lucerna replay --threads`, `lucerna benchmark threads` and the jcstress tests.
+2dc7f208 has the code, and describes it in `docs/engine.md`. `BatchList` stays: a run of batches shares one prefetch and one output buffer.

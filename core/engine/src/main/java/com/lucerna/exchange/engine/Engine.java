@@ -14,9 +14,6 @@ public interface Engine extends AutoCloseable {
     /** The value of {@link #getNextDeadlineMs()} when no timer is armed. */
     long NO_DEADLINE = Long.MAX_VALUE;
 
-    /** The highest value for {@link #setThreadCount}. */
-    int MAX_THREAD_COUNT = 16;
-
     /** The upper bound of the length of a query's reply, in bytes. */
     int MAX_REPLY_LENGTH = 704 << 10;
 
@@ -33,7 +30,7 @@ public interface Engine extends AutoCloseable {
     /**
      * Has the effect of {@link #execute} for the first batches in turn, sets each one's {@link BatchList#getOutputEnd output end},
      * and returns their count. It leaves batches out only once it has appended {@link BatchList#MAX_OUTPUT_BYTES}. It prefetches
-     * across the batches, and uses several threads where that is faster. About 512 KiB of inputs are best.
+     * across the batches. About 512 KiB of inputs are best.
      */
     default int executeBatches(BatchList batches, OutputBuffer output) {
         int startLength = output.getLength();
@@ -58,14 +55,6 @@ public interface Engine extends AutoCloseable {
             batches.setOutputEnd(i, output.getLength());
         }
         return i;
-    }
-
-    /** Lets {@link #executeBatches} use {@code threadCount} threads, the caller's included. It starts at 1, and affects no result. */
-    default void setThreadCount(int threadCount) {}
-
-    /** Returns how {@link #executeBatches} has executed its commands so far. */
-    default WindowStatistics getWindowStatistics() {
-        return new WindowStatistics();
     }
 
     /**

@@ -58,8 +58,8 @@ public final class OutputBuffer {
         source.getBytes(sourceOffset, array, offset, byteCount);
     }
 
-    /** Appends {@code byteCount} bytes, all of which the caller writes, and returns their offset. */
-    public int extendArray(int byteCount) {
+    /** Returns the previous length. */
+    private int extendArray(int byteCount) {
         int offset = length;
         length = Math.addExact(offset, byteCount);
         if (length > array.length) {

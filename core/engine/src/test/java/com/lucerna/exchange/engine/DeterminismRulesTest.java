@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.engine.memory.WorkerPool;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -43,13 +42,13 @@ class DeterminismRulesTest {
             "com\\.lucerna\\.exchange\\.(engine|protocol)\\..*",
             "org\\.jspecify\\..*",
             "org\\.agrona\\.(sbe\\..*|BitUtil|DirectBuffer|MutableDirectBuffer|UnsafeApi|concurrent\\.UnsafeBuffer)",
-            "java\\.lang\\.(Object|String|StringBuilder|Math|Byte|Short|Integer|Long|Enum|Record|Class|Runnable|AutoCloseable|Cloneable|FunctionalInterface)",
-            "java\\.lang\\.(Throwable|\\w+Exception|NoSuchFieldError|AssertionError|foreign\\..*|invoke\\.MethodHandle)",
+            "java\\.lang\\.(Object|String|StringBuilder|Math|Byte|Short|Integer|Long|Enum|Record|Class|Runnable|AutoCloseable|FunctionalInterface)",
+            "java\\.lang\\.(Throwable|\\w+Exception|NoSuchFieldError|foreign\\..*|invoke\\.MethodHandle)",
             "java\\.math\\.BigInteger",
             "java\\.nio\\.(ByteOrder|charset\\.\\w+)",
             "java\\.util\\.(List|ArrayList|Iterator|Arrays|Objects|Optional|Locale|HexFormat|function\\.\\w+)",
             "java\\.util\\.stream\\.(Stream|IntStream|LongStream)",
-            "java\\.util\\.concurrent\\.atomic\\.Atomic(Integer|Long|LongArray)",
+            "java\\.util\\.concurrent\\.atomic\\.Atomic(Integer|Long)",
             "boolean|byte|char|short|int|long|void"));
 
     /** Members of allowed classes that read the environment, use other threads or expose an identity hash. */
@@ -59,10 +58,7 @@ class DeterminismRulesTest {
     private static final Pattern FLOAT_OPCODE = Pattern.compile("[FD](?!UP).*|.2[FD]");
     private static final Pattern FLOAT_DESCRIPTOR = Pattern.compile("(?:[^LFD]|L[^;]*;)*+[FD].*");
 
-    /** The pool alone has threads and a clock. The tests of parallel windows show that neither affects a result. */
     private static final ArchRule DETERMINISM_RULE = ArchRuleDefinition.noClasses()
-            .that()
-            .haveNameNotMatching(Pattern.quote(WorkerPool.class.getName()) + ".*")
             .should()
             .dependOnClassesThat(DescribedPredicate.describe(
                     "are not on the allowlist",

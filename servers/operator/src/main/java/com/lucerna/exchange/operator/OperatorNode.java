@@ -89,7 +89,6 @@ public final class OperatorNode {
                 runtime.getWaker(AgentRole.ENGINE),
                 runtime.metrics());
         reporter = new OperatorReporter(spec, runtime, consensus, engine, feed);
-        engine.setThreadCount(spec.settings().engineThreadCount());
         var consensusAgent = new ConsensusAgent(consensus, runtime.metrics());
         consensusAgent.startListening(reporter::updateReport);
         feed.startListening();

@@ -42,7 +42,7 @@ class SettingsRangeTest {
     void refusesCountsThatExceedTheHeap(int slotCount, int hashCount, String name) {
         assertThatThrownBy(() -> new OperatorSettings(
                         slotCount, hashCount, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000,
-                        3000, 60_000, 250, 250, 0, 1))
+                        3000, 60_000, 250, 250, 0))
                 .hasMessageContaining(name);
     }
 }

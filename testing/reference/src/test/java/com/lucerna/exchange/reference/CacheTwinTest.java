@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Checks the engine's caches after every command, and compares undisturbed, restored, queried and parallel twins. The system
+ * Checks the engine's caches after every command, and compares undisturbed, restored and queried twins. The system
  * properties {@code firstSeed} and {@code seedCount} select other seeds.
  */
 final class CacheTwinTest {
@@ -23,12 +23,10 @@ final class CacheTwinTest {
 
     private static void compareTwins(long seed) {
         int rulesVersion = seed % 5 == 0 ? RulesVersion.V5 : RulesVersion.CURRENT;
-        var serialTwins = new ComparingExecutor(/* restoreIntervalBatches= */ 20 + (int) (seed % 40));
-        try (var twins = new WindowChecker(serialTwins, seed, /* maxListLength= */ 100)) {
+        try (var twins = new ComparingExecutor(/* restoreIntervalBatches= */ 20 + (int) (seed % 40))) {
             twins.setRulesVersion(rulesVersion);
             new RandomHistory(seed, twins, new HashSet<>()).runBatches(BATCH_COUNT, rulesVersion);
-            twins.checkBatches();
-            serialTwins.compareFrozenState();
+            twins.compareFrozenState();
         } catch (AssertionError | RuntimeException failure) {
             throw new AssertionError("seed=" + seed + " rulesVersion=" + rulesVersion + " failed", failure);
         }

@@ -158,13 +158,13 @@ final class ComparingExecutor implements BatchExecutor {
         return new EncodedMessage(buffer.byteArray());
     }
 
-    static List<StateRecord> describeChunks(List<byte[]> chunks) {
+    private static List<StateRecord> describeChunks(List<byte[]> chunks) {
         return chunks.stream()
                 .flatMap(chunk -> ChunkDescriber.describeChunk(new UnsafeBuffer(chunk), 0, chunk.length).stream())
                 .toList();
     }
 
-    static String describeDifference(byte[] expectedRecords, byte[] actualRecords) {
+    private static String describeDifference(byte[] expectedRecords, byte[] actualRecords) {
         List<Output> expected = Output.splitRecords(expectedRecords);
         List<Output> actual = Output.splitRecords(actualRecords);
         int index = Math.max(0, Arrays.mismatch(expected.toArray(), actual.toArray()));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
@@ -81,7 +80,7 @@ final class GlobalLimitsTest {
         sendCommand(Commands.encodeDeadManSwitch(0, 60_000));
         executor.restoreFromSnapshot();
         // This replaces 8 GiB of positions, and leaves room for one beside the two positions and the switch.
-        getCounter(getState().accounts, "nonzeroPositionCount").addAmount((1 << 26) - 4);
+        setCount(getState().accounts, "nonzeroPositionCount", (1 << 26) - 2);
         EncodedMessage openingOrder = new OrderRequest(2, Side.BUY, 1, 100).encodeCommand();
 
         assertThat(sendCommand(Commands.encodeDeadManSwitch(1, 60_000))).isEqualTo(ResultCode.OK);
@@ -180,14 +179,13 @@ final class GlobalLimitsTest {
 
     /** Replaces 6 GiB of results. {@link #reducesTheWindowWhileTooManyResultsAreStored} stores them. */
     private void setStoredResultCount(int resultCount) throws ReflectiveOperationException {
-        Counter counter = getCounter(getState().sessions.results, "resultCount");
-        counter.addAmount(resultCount - counter.getValue());
+        setCount(getState().sessions.results, "resultCount", resultCount);
     }
 
-    private static Counter getCounter(Object owner, String fieldName) throws ReflectiveOperationException {
+    private static void setCount(Object owner, String fieldName, int count) throws ReflectiveOperationException {
         Field field = owner.getClass().getDeclaredField(fieldName);
         field.setAccessible(true);
-        return (Counter) field.get(owner);
+        field.setInt(owner, count);
     }
 
     private List<ResultCode> sendRequests(long firstSequence, List<EncodedMessage> commands) {

@@ -2,7 +2,6 @@ package com.lucerna.exchange.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.LogEntry;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -48,25 +47,14 @@ public final class ReplayCommand extends OfflineCommand {
     @Option(names = "--trace-after", paramLabel = "POSITION", description = "Traces only the later positions.")
     private long untracedPosition;
 
-    @Option(
-            names = "--threads",
-            paramLabel = "COUNT",
-            description = "The threads that execute commands, from 1 to 16. Default: ${DEFAULT-VALUE}.")
-    private int threadCount = 1;
-
     private boolean hasTracedEntry;
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        if (threadCount < 1 || threadCount > Engine.MAX_THREAD_COUNT) {
-            throw new UserInputException(
-                    "--threads=" + threadCount + " is outside [1, " + Engine.MAX_THREAD_COUNT + "]");
-        }
         try (HttpRegistry registry =
                         isOffline ? null : HttpRegistry.createClient(deployment).acceptUnconfirmedReads();
                 TraceFile.Writer trace = traceFile == null ? null : new TraceFile.Writer(traceFile)) {
             Replayer.Report report = replayFromEpoch(deployment, startEpoch, registry, trace, out);
-            out.println("threads=" + threadCount + " " + report.windows());
             out.println("position=" + report.state().getPosition() + " messages=" + report.messageCount()
                     + " messages_per_s=" + Math.round(report.messageCount() * 1e9 / Math.max(1, report.executionNs()))
                     + " checkpoints_reproduced=" + report.verifiedCount());
@@ -97,7 +85,6 @@ public final class ReplayCommand extends OfflineCommand {
                     ended ->
                             registry == null ? history.findCertifiedCheckpoint(ended) : findRegistered(registry, ended),
                     out);
-            replayer.setThreadCount(threadCount);
             Replayer.Report report = replayer.replayHistory(lastPosition, (entry, outputs, offset, length) -> {
                 if (trace != null && entry.getPosition() > untracedPosition) {
                     trace.writeStep(entry, outputs, offset, length);

@@ -29,15 +29,13 @@ final class ReplayPipeline implements AutoCloseable {
     private final Consumer<Slot> consumer;
 
     /** Takes ownership of {@code machine}. {@code consumer} gets each slot once it has its output hash. */
-    ReplayPipeline(StateMachine machine, byte[] outputHash, int threadCount, Consumer<Slot> consumer) {
+    ReplayPipeline(StateMachine machine, byte[] outputHash, Consumer<Slot> consumer) {
         this.consumer = consumer;
         Slot slot = pipeline.claimSlot(Slot.Kind.LOAD, 0, 0);
         slot.setMachine(machine, outputHash);
         pipeline.markSubmitted(slot);
-        var engine =
-                new EngineAgent(pipeline, new FeedQueries(2), SystemNanoClock.INSTANCE, this::wakeOwner, new Metrics());
-        engine.setThreadCount(threadCount);
-        engineLoop.start(engine);
+        engineLoop.start(new EngineAgent(
+                pipeline, new FeedQueries(2), SystemNanoClock.INSTANCE, this::wakeOwner, new Metrics()));
         hashLoop.start(hashStage);
     }
 

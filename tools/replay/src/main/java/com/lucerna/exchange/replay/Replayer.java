@@ -4,8 +4,6 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.engine.WindowStatistics;
-import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.feed.RequestCounter;
 import com.lucerna.exchange.protocol.MessageList;
@@ -50,7 +48,6 @@ final class Replayer {
     private long digestDurationNs;
     private long verifiedEpoch;
     private int verifiedCount;
-    private int threadCount = 1;
     private Consumer<Engine> finalStateReader = _ -> {};
 
     /**
@@ -73,7 +70,6 @@ final class Replayer {
             int verifiedCount,
             long messageCount,
             long executionNs,
-            WindowStatistics windows,
             @Nullable String mismatch) {}
 
     /** Gets each entry that takes effect and its output records, in order. */
@@ -85,10 +81,6 @@ final class Replayer {
         this.history = history;
         this.expectedCheckpoints = expectedCheckpoints;
         this.out = out;
-    }
-
-    void setThreadCount(int threadCount) {
-        this.threadCount = threadCount;
     }
 
     /** Sets what reads the engine after the last entry. */
@@ -123,9 +115,6 @@ final class Replayer {
     }
 
     private Report runAttempt(long lastPosition, Observer observer) {
-        if (threadCount > 1) {
-            Thread.ofPlatform().name("warm-up").daemon().start(Engines::warmUpWindows);
-        }
         RestoredEpoch start = history.loadStartState();
         start.engine().setMarginWaivers(waiverSearch.startAttempt());
         checkedPosition = start.cluster().copyState().getPosition();
@@ -134,7 +123,7 @@ final class Replayer {
         digestDurationNs = 0;
         var machine = new StateMachine(start.cluster().copyState(), start.engine());
         try (var pipeline = new ReplayPipeline(
-                        machine, start.cluster().getOutputHash(), threadCount, slot -> checkSlot(slot, observer));
+                        machine, start.cluster().getOutputHash(), slot -> checkSlot(slot, observer));
                 var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1)) {
             mismatch = history.findStartCheckpoint()
                     .map(checkpoint -> compareCheckpoint(checkpoint, "loaded"))
@@ -157,7 +146,6 @@ final class Replayer {
                     verifiedCount,
                     messageCount,
                     System.nanoTime() - startNs - digestDurationNs,
-                    start.engine().getWindowStatistics(),
                     mismatch);
         }
     }

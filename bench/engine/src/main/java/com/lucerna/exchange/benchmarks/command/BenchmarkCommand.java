@@ -5,14 +5,11 @@ import com.lucerna.exchange.benchmarks.engine.DeterminismRun;
 import com.lucerna.exchange.benchmarks.engine.EngineBenchmark;
 import com.lucerna.exchange.benchmarks.engine.RiskFeatureBenchmark;
 import com.lucerna.exchange.benchmarks.engine.StressBenchmark;
-import com.lucerna.exchange.benchmarks.engine.ThreadBenchmark;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.engine.Engine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,7 +21,6 @@ import picocli.CommandLine.ScopeType;
 @Command(name = "benchmark", description = "Measures the engine alone, with no network or disk.")
 public final class BenchmarkCommand implements Subcommand {
     private static final int MAX_BATCH_SIZE = 10_000;
-    private static final int MAX_LIST_KIB = 512;
 
     private final PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
 
@@ -76,30 +72,6 @@ public final class BenchmarkCommand implements Subcommand {
     @Command(name = "engine", description = "Measures commands per second and batch latency on one thread.")
     void measureEngine(@Mixin WorkloadOptions options) {
         EngineBenchmark.measureThroughput(options.createSettings(seed), options.repeatCount, out);
-    }
-
-    @Command(name = "threads", description = "Measures commands per second on a backlog, for several thread counts.")
-    void measureThreads(
-            @Mixin WorkloadOptions options,
-            @Option(
-                            names = "--threads",
-                            defaultValue = "1,8",
-                            split = ",",
-                            description = "Thread counts (default: 1,8).")
-                    List<Integer> threadCounts,
-            @Option(names = "--list-kib", defaultValue = "512", description = "KiB of inputs in a call (default: 512).")
-                    int listKib) {
-        if (listKib < 1 || listKib > MAX_LIST_KIB) {
-            throw new UserInputException("--list-kib=" + listKib + " is outside [1, " + MAX_LIST_KIB + "]");
-        }
-        for (int threadCount : threadCounts) {
-            if (threadCount < 1 || threadCount > Engine.MAX_THREAD_COUNT) {
-                throw new UserInputException(
-                        "--threads=" + threadCount + " is outside [1, " + Engine.MAX_THREAD_COUNT + "]");
-            }
-        }
-        ThreadBenchmark.measureThroughput(
-                options.createSettings(seed), threadCounts, listKib << 10, options.repeatCount, out);
     }
 
     @Command(name = "checkpoint", description = "Measures latency during a checkpoint, and the time of a restore.")

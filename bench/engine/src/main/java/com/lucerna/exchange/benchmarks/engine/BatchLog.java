@@ -1,6 +1,5 @@
 package com.lucerna.exchange.benchmarks.engine;
 
-import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import java.util.ArrayList;
@@ -34,18 +33,6 @@ final class BatchLog {
 
     int getCommandCount(int batchIndex) {
         return batches.get(batchIndex).commandCount();
-    }
-
-    /** Returns the batches from {@code firstIndex} on, in lists of about {@code listBytes}. */
-    List<BatchList> createLists(int firstIndex, int listBytes) {
-        List<BatchList> lists = new ArrayList<>();
-        for (Batch batch : batches.subList(firstIndex, batches.size())) {
-            if (lists.isEmpty() || lists.getLast().getInputBytes() + batch.length() > listBytes) {
-                lists.add(new BatchList());
-            }
-            lists.getLast().addBatch(batch.position(), batch.timeMs(), batch.segment(), batch.offset(), batch.length());
-        }
-        return lists;
     }
 
     /** Replaces the content of {@code output} with the batch's outputs. */

@@ -16,22 +16,20 @@ public final class DeterminismRun {
     private static final int BATCH_SIZE = 500;
 
     /** A JVM configuration, and the number of checkpoints that it takes part in. */
-    private record Variant(int threadCount, boolean isRestoring, int checkpointCount, List<String> jvmOptions) {}
+    private record Variant(boolean isRestoring, int checkpointCount, List<String> jvmOptions) {}
 
     /** By descending checkpoint count. The C1 compiler alone is too slow for the whole history. */
     private static final List<Variant> VARIANTS = List.of(
-            new Variant(1, false, CHECKPOINT_COUNT, List.of("-XX:+UseZGC", "-Xmx4g")),
+            new Variant(false, CHECKPOINT_COUNT, List.of("-XX:+UseZGC", "-Xmx4g")),
             new Variant(
-                    8,
                     false,
                     CHECKPOINT_COUNT,
                     List.of("-XX:+UseSerialGC", "-Xmx256m", "-XX:-DoEscapeAnalysis", "-XX:LoopUnrollLimit=0")),
             new Variant(
-                    3,
                     true,
                     CHECKPOINT_COUNT,
                     List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:-TieredCompilation", "-XX:-UseCompressedOops")),
-            new Variant(2, false, 2, List.of("-XX:+UseParallelGC", "-Xmx512m", "-XX:TieredStopAtLevel=1")));
+            new Variant(false, 2, List.of("-XX:+UseParallelGC", "-Xmx512m", "-XX:TieredStopAtLevel=1")));
 
     private DeterminismRun() {}
 
@@ -77,36 +75,28 @@ public final class DeterminismRun {
                 Long.toString(seed),
                 Long.toString(fillCount),
                 Boolean.toString(variant.isRestoring()),
-                Integer.toString(variant.checkpointCount()),
-                Integer.toString(variant.threadCount())));
+                Integer.toString(variant.checkpointCount())));
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
     }
 
-    /** Runs one variant and prints a line at each checkpoint. The arguments are seed, fillCount, isRestoring, checkpointCount and threadCount. */
+    /** Runs one variant and prints a line at each checkpoint. The arguments are seed, fillCount, isRestoring and checkpointCount. */
     public static void main(String[] arguments) {
         long fillCount = Long.parseLong(arguments[1]);
         boolean isRestoring = Boolean.parseBoolean(arguments[2]);
         int checkpointCount = Integer.parseInt(arguments[3]);
-        int threadCount = Integer.parseInt(arguments[4]);
         CRC32C outputChecksum = new CRC32C();
         try (ExchangeDriver driver = new ExchangeDriver(null)) {
             Workload workload = new FillHeavyWorkload(driver, Long.parseLong(arguments[0]));
             workload.setUp();
             for (int checkpoint = 1; checkpoint <= checkpointCount && !System.out.checkError(); checkpoint++) {
-                if (threadCount > 1) {
-                    driver.forceWindows(threadCount);
-                }
                 while (driver.queryExchange().fillCount() < fillCount * checkpoint / CHECKPOINT_COUNT) {
                     workload.executeBatch(BATCH_SIZE);
                     outputChecksum.update(
                             driver.getOutput().getArray(), 0, driver.getOutput().getLength());
                 }
                 Engine engine = driver.getEngine();
-                if (threadCount > 1 && checkpoint == checkpointCount) {
-                    System.err.println("threads=" + threadCount + " " + engine.getWindowStatistics());
-                }
                 if (isRestoring) {
                     driver.replaceEngine(
                             Snapshots.restoreEngine(Snapshots.encodeChunks(engine.freeze()), engine.getRulesVersion()));

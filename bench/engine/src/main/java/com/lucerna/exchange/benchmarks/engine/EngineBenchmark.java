@@ -17,7 +17,7 @@ public final class EngineBenchmark {
         SCATTERED(16_000_000),
         /** Traders at their margin limit in many markets send half of the commands, prices move, and many orders trade. */
         MARGIN_LIMIT(4_000_000),
-        /** The worst case for parallel windows: the same, with 70% of the commands in one market. */
+        /** The same, with 70% of the commands in one market. */
         HOT_MARKET(4_000_000),
         /** The reference mix with client order ids, dead-man switches, stops, and mass quotes with protection. */
         QUOTING(16_000_000);

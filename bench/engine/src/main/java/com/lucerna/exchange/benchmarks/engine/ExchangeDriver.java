@@ -1,12 +1,10 @@
 package com.lucerna.exchange.benchmarks.engine;
 
-import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
-import com.lucerna.exchange.engine.factory.EngineInspector;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;
@@ -93,10 +91,7 @@ final class ExchangeDriver implements AutoCloseable {
     private final ResultDecoder result = new ResultDecoder();
     private final OrderEventDecoder orderEvent = new OrderEventDecoder();
 
-    private final BatchList batchList = new BatchList();
-
     private Engine engine = createEngine();
-    private boolean usesWindows;
     private final @Nullable BatchLog log;
     private OrderListener orderListener = (_, _) -> {};
     private int senderKeyId;
@@ -133,13 +128,6 @@ final class ExchangeDriver implements AutoCloseable {
     void replaceEngine(Engine replacement) {
         engine.close();
         engine = replacement;
-    }
-
-    /** Makes the present engine execute each batch in a parallel window if it may. */
-    void forceWindows(int threadCount) {
-        engine.setThreadCount(threadCount);
-        EngineInspector.forceWindows(engine, /* seed= */ 0);
-        usesWindows = true;
     }
 
     void setOrderListener(OrderListener listener) {
@@ -361,13 +349,7 @@ final class ExchangeDriver implements AutoCloseable {
         flushCommands();
         output.clear();
         long startNs = System.nanoTime();
-        if (usesWindows) {
-            batchList.clear();
-            batchList.addBatch(position, getTimeMs(), inputs.getBuffer(), 0, inputs.getLength());
-            engine.executeBatches(batchList, output);
-        } else {
-            engine.execute(position, getTimeMs(), inputs.getBuffer(), 0, inputs.getLength(), output);
-        }
+        engine.execute(position, getTimeMs(), inputs.getBuffer(), 0, inputs.getLength(), output);
         lastBatchNs = System.nanoTime() - startNs;
         if (log != null) {
             log.appendBatch(position, getTimeMs(), batchCommandCount, inputs.getBuffer(), inputs.getLength());

@@ -12,14 +12,6 @@ public final class EngineInspector {
         InvariantChecker.checkState(((TradingEngine) engine).getState());
     }
 
-    /**
-     * Makes the engine use a parallel window wherever it may, however short or slow. With a {@code seed} other than 0, the
-     * sizes of the windows and the assignments of their markets and accounts are random.
-     */
-    public static void forceWindows(Engine engine, long seed) {
-        ((TradingEngine) engine).getScheduler().forceWindows(seed);
-    }
-
     /** Frees every unused position record, which an engine does by itself only in a large table. */
     public static void sweepPositions(Engine engine) {
         ((TradingEngine) engine).getState().positionSweeper.sweepTable();

@@ -27,23 +27,10 @@ public final class Engines {
      * liquidation does not deoptimize it.
      */
     public static void warmUpCompiler() {
-        try (Engine engine = createScratchEngine()) {
+        Genesis genesis = new Genesis("warm-up", new byte[Genesis.PUBLIC_KEY_LENGTH], 1);
+        try (Engine engine = createEngine(genesis, (_, _, _) -> true, RulesVersion.CURRENT)) {
             new WarmUpHistory(engine).executeBatches(WARM_UP_BATCH_COUNT);
         }
-    }
-
-    /** The same for parallel windows, on two threads. Call it while the state loads, since their compilation takes seconds. */
-    public static void warmUpWindows() {
-        try (Engine engine = createScratchEngine()) {
-            engine.setThreadCount(2);
-            EngineInspector.forceWindows(engine, /* seed= */ 0);
-            new WarmUpHistory(engine, /* usesWindows= */ true).executeBatches(2 * WARM_UP_BATCH_COUNT);
-        }
-    }
-
-    private static Engine createScratchEngine() {
-        Genesis genesis = new Genesis("warm-up", new byte[Genesis.PUBLIC_KEY_LENGTH], 1);
-        return createEngine(genesis, (_, _, _) -> true, RulesVersion.CURRENT);
     }
 
     /**

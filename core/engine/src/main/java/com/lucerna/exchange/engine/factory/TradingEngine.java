@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.factory;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EngineTimes;
 import com.lucerna.exchange.engine.EpochSchedule;
@@ -13,7 +12,6 @@ import com.lucerna.exchange.engine.MarginWaivers;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
-import com.lucerna.exchange.engine.WindowStatistics;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -25,7 +23,6 @@ import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.trading.BatchExecutor;
 import com.lucerna.exchange.engine.trading.query.QueryExecutor;
-import com.lucerna.exchange.engine.trading.window.WindowScheduler;
 import com.lucerna.exchange.protocol.Limits;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -34,7 +31,6 @@ import org.agrona.MutableDirectBuffer;
 final class TradingEngine implements Engine {
     private final ExchangeState state;
     private final BatchExecutor batchExecutor;
-    private final WindowScheduler scheduler;
     private final QueryExecutor queryExecutor;
     private EpochSchedule epochSchedule = new EpochSchedule(0, 0);
 
@@ -45,7 +41,6 @@ final class TradingEngine implements Engine {
         this.state = state;
 
         batchExecutor = new BatchExecutor(state, verifier);
-        scheduler = new WindowScheduler(state, batchExecutor);
         queryExecutor = new QueryExecutor(state);
     }
 
@@ -53,23 +48,6 @@ final class TradingEngine implements Engine {
     public void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
         checkOpen();
         batchExecutor.executeBatch(position, timeMs, inputs, offset, length, output);
-    }
-
-    @Override
-    public int executeBatches(BatchList batches, OutputBuffer output) {
-        checkOpen();
-        return scheduler.executeBatches(batches, output);
-    }
-
-    @Override
-    public void setThreadCount(int threadCount) {
-        checkOpen();
-        scheduler.setThreadCount(threadCount);
-    }
-
-    @Override
-    public WindowStatistics getWindowStatistics() {
-        return scheduler.statistics;
     }
 
     @Override
@@ -251,13 +229,8 @@ final class TradingEngine implements Engine {
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            scheduler.stopWorkers();
             state.store.releaseReference();
         }
-    }
-
-    WindowScheduler getScheduler() {
-        return scheduler;
     }
 
     ExchangeState getState() {

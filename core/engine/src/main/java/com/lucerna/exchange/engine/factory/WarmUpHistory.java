@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.factory;
 
-import com.lucerna.exchange.engine.BatchList;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.OutputBuffer;
@@ -55,10 +54,6 @@ final class WarmUpHistory {
     private static final long CASH_UNIT = 1_000_000;
 
     private final Engine engine;
-    /** Whether each batch is a parallel window if it may be. Few inputs then prevent that. */
-    private final boolean usesWindows;
-
-    private final BatchList batches = new BatchList();
 
     private final MessageListWriter inputs = new MessageListWriter();
     private final MessageListWriter commands = new MessageListWriter();
@@ -75,11 +70,6 @@ final class WarmUpHistory {
 
     /** Takes an engine in the genesis state whose verifier accepts every signature. */
     WarmUpHistory(Engine engine) {
-        this(engine, /* usesWindows= */ false);
-    }
-
-    WarmUpHistory(Engine engine, boolean usesWindows) {
-        this.usesWindows = usesWindows;
         this.engine = engine;
     }
 
@@ -116,7 +106,7 @@ final class WarmUpHistory {
         }
         view.close();
         // A freeze is too rare ever to be compiled otherwise.
-        for (int i = 0; i < FREEZE_COUNT && !usesWindows; i++) {
+        for (int i = 0; i < FREEZE_COUNT; i++) {
             engine.freeze().close();
         }
     }
@@ -182,10 +172,10 @@ final class WarmUpHistory {
     }
 
     private void addCommand(int accountId) {
-        int kind = drawBelow(usesWindows ? 995 : 1_000);
+        int kind = drawBelow(1_000);
         int ownerId = drawBelow(100) == 0 ? FIRST_ACCOUNT_ID : accountId;
         long orderId = recentOrderIds[ownerId * RECENT_ORDER_COUNT + drawBelow(RECENT_ORDER_COUNT)];
-        String clientOrderId = accountId % 4 == 1 ? "warm-up-" + drawBelow(usesWindows ? 20_000 : 200) : "";
+        String clientOrderId = accountId % 4 == 1 ? "warm-up-" + drawBelow(200) : "";
         boolean isById = clientOrderId.isEmpty() || drawBelow(2) == 0;
         if (kind < 450) {
             addOrder(accountId, clientOrderId);
@@ -220,7 +210,7 @@ final class WarmUpHistory {
             order.priceTicks(priceTicks)
                     .quantityLots(10)
                     .timeInForce(TimeInForce.GTD)
-                    .expireTimeMs(timeMs + (usesWindows ? 2_000_000 : 2_000));
+                    .expireTimeMs(timeMs + 2_000);
             if (kind == 99) {
                 order.triggerKind(side == Side.BUY ? TriggerKind.MARK_AT_OR_BELOW : TriggerKind.MARK_AT_OR_ABOVE)
                         .triggerPriceTicks(priceTicks);
@@ -284,13 +274,7 @@ final class WarmUpHistory {
         if (position % 4 == 0) {
             engine.prefetchBatches(inputs.getBuffer(), 0, inputs.getLength());
         }
-        if (usesWindows) {
-            batches.clear();
-            batches.addBatch(++position, timeMs, inputs.getBuffer(), 0, inputs.getLength());
-            engine.executeBatches(batches, output);
-        } else {
-            engine.execute(++position, timeMs, inputs.getBuffer(), 0, inputs.getLength(), output);
-        }
+        engine.execute(++position, timeMs, inputs.getBuffer(), 0, inputs.getLength(), output);
         inputs.clear();
         inputs.end(inputs.begin(new SourceInputEncoder()));
         DirectBuffer records = output.getBuffer();

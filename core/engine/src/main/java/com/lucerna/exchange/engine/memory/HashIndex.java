@@ -10,9 +10,6 @@ import org.agrona.UnsafeApi;
  * <p>A lookup is {@code for (long s = findFirstSlot(h); s != NO_SLOT; s = findNextSlot(s, h)) getValue(s)}.
  */
 public final class HashIndex {
-    /** After {@link #separatePartitions}, workers may change the entries of hashes that differ modulo this count. */
-    public static final int PARTITION_COUNT = 16;
-
     public static final long NO_SLOT = 0;
     public static final int ENTRY_BYTES = Long.BYTES;
 
@@ -32,9 +29,9 @@ public final class HashIndex {
     private final long directoryAddress;
     private final long metadataAddress;
     private final long splitBufferAddress;
-    private final Counter entryCount;
     private int directoryMask;
     private int segmentCount;
+    private long entryCount;
 
     public HashIndex(Store store, String name, int maxEntryCount) {
         long maxSegmentCount = 16 + 3L * maxEntryCount / MAX_SEGMENT_ENTRY_COUNT;
@@ -45,7 +42,6 @@ public final class HashIndex {
         segmentsAddress = splitBufferAddress + SEGMENT_BYTES;
         directoryAddress = directory.getAddress();
         metadataAddress = metadata.getAddress();
-        entryCount = new Counter(store);
         allocateSegment();
     }
 
@@ -64,16 +60,7 @@ public final class HashIndex {
     }
 
     public long getLiveBytes() {
-        return (long) entryCount.getValue() * ENTRY_BYTES;
-    }
-
-    /** Splits until no segment has hashes of two partitions. */
-    public void separatePartitions() {
-        for (int hash = 0; hash < PARTITION_COUNT; hash++) {
-            while (1 << UnsafeApi.getChar(getMetadata(getSegment(hash)) + DEPTH_OFFSET) < PARTITION_COUNT) {
-                splitSegment(hash);
-            }
-        }
+        return entryCount * ENTRY_BYTES;
     }
 
     /** Returns the address where the probe for {@code hash} starts. */
@@ -98,7 +85,7 @@ public final class HashIndex {
             splitSegment(hash);
         }
         insertEntry(packEntry(hash, value));
-        entryCount.addAmount(1);
+        entryCount++;
     }
 
     /** Removes an entry that exists, and shifts later entries back so that no tombstone is needed. */
@@ -120,7 +107,7 @@ public final class HashIndex {
         }
         UnsafeApi.putLong(hole, 0);
         addToCount(getSegment(hash), -1);
-        entryCount.addAmount(-1);
+        entryCount--;
     }
 
     private static long probeSlots(long firstSlot, int hash) {
@@ -142,8 +129,7 @@ public final class HashIndex {
         addToCount(getSegment(getHash(entry)), 1);
     }
 
-    /** It changes the directory only for the segment's own hashes, and a doubling changes the result for none. */
-    private synchronized void splitSegment(int hash) {
+    private void splitSegment(int hash) {
         int segment = getSegment(hash);
         int depth = UnsafeApi.getChar(getMetadata(segment) + DEPTH_OFFSET);
         int splitBit = 1 << depth;
@@ -151,7 +137,6 @@ public final class HashIndex {
             long directoryBytes = (long) splitBit * Integer.BYTES;
             directory.ensureUsed(2 * directoryBytes);
             UnsafeApi.copyMemory(directoryAddress, directoryAddress + directoryBytes, directoryBytes);
-            UnsafeApi.storeStoreFence();
             directoryMask = 2 * splitBit - 1;
         }
         int sibling = allocateSegment();

@@ -37,7 +37,7 @@ public final class ListSeekIndex {
         samples = new SortedIndex(SortedIndex.createNodeTable(store, maxRecordCount / 16));
     }
 
-    /** Threads may add and remove concurrently in different lists. */
+    /** A restore may call it concurrently for different lists. */
     public void addRecord(long listId, long record) {
         if (isSample(record)) {
             addSample(listId, record);
@@ -50,12 +50,8 @@ public final class ListSeekIndex {
 
     public void removeRecord(long listId, long record) {
         if (isSample(record)) {
-            removeSample(listId, record);
+            samples.removeEntry(listId, getKey(record));
         }
-    }
-
-    private synchronized void removeSample(long listId, long record) {
-        samples.removeEntry(listId, getKey(record));
     }
 
     /** Returns the first record of {@code owner}'s list whose key exceeds {@code key}, or {@link Table#NO_RECORD}. */

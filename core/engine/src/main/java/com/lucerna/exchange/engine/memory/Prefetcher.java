@@ -12,29 +12,6 @@ public final class Prefetcher {
     @SuppressWarnings({"unused", "UnusedVariable"})
     private int checksum;
 
-    /** The offset from a table's record 0 to memory that takes its place, or 0. */
-    private final long spareOffset;
-
-    /** For the one thread that uses the tables. */
-    public Prefetcher() {
-        spareOffset = 0;
-    }
-
-    /** For one of several workers, which would contend for record 0 of {@code table} and use their own {@code spareRecord} instead. */
-    public Prefetcher(Table table, long spareRecord) {
-        spareOffset = spareRecord - table.getAddress();
-    }
-
-    /** Returns whether other workers may be reading the records that all markets share, which a store would take from their caches. */
-    public boolean isConcurrent() {
-        return spareOffset != 0;
-    }
-
-    /** Like {@link #touchRecord}, for a link that is often {@link Table#NO_INDEX}. */
-    public void touchLinkedRecord(RecordType type, long tableAddress, int index) {
-        touchRecord(type.getRecord(tableAddress, index) + ((index - 1) >> 31 & spareOffset));
-    }
-
     /** Starts loading a record's first cache line, by storing 0 in the top byte of its stamp, which is always 0. */
     public static void touchRecord(long record) {
         UnsafeApi.putByte(record + Long.BYTES - 1, (byte) 0);

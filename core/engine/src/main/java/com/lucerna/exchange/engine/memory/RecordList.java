@@ -46,15 +46,15 @@ public record RecordList(RecordType type, Field.Int32 head, Field.Int32 tail, Fi
     }
 
     /** Prefetches what {@link #appendRecord} writes besides the owner and the new record. */
-    public void prefetchTail(Prefetcher prefetcher, long tableAddress, long owner) {
-        prefetcher.touchLinkedRecord(type, tableAddress, tail.get(owner));
+    public void prefetchTail(long tableAddress, long owner) {
+        Prefetcher.touchRecord(type.getRecord(tableAddress, tail.get(owner)));
     }
 
     /** Prefetches what {@link #removeRecord} writes besides the owner. Any record of the table is allowed. */
-    public void prefetchNeighbours(Prefetcher prefetcher, long tableAddress, long record) {
+    public void prefetchNeighbours(long tableAddress, long record) {
         int previousIndex = previous.get(record);
         int nextIndex = next.get(record);
-        prefetcher.touchLinkedRecord(type, tableAddress, previousIndex);
-        prefetcher.touchLinkedRecord(type, tableAddress, nextIndex);
+        Prefetcher.touchRecord(type.getRecord(tableAddress, previousIndex));
+        Prefetcher.touchRecord(type.getRecord(tableAddress, nextIndex));
     }
 }

@@ -8,7 +8,6 @@ import org.agrona.UnsafeApi;
 /**
  * Finds a table's records by sequentially assigned ids. The bucket is the id's low bits, so recent ids share cache
  * lines, and chains run through the records, newest first. Linear hashing splits one bucket at a time as it grows.
- * During {@link Store#beginConcurrentUse concurrent use}, workers may change the chains of ids that differ in their low 10 bits.
  */
 public final class SequentialIdIndex {
     public static final int ENTRY_BYTES = Integer.BYTES;
@@ -25,7 +24,7 @@ public final class SequentialIdIndex {
     /** One less than the least power of 2 that exceeds {@code bucketCount}. */
     private int wideMask = 2 * INITIAL_BUCKET_COUNT - 1;
 
-    private final Counter entryCount;
+    private int entryCount;
 
     public SequentialIdIndex(Store store, Table table, Field.Int64 id, Field.Int32 next, int maxEntryCount) {
         tableAddress = table.getAddress();
@@ -34,16 +33,15 @@ public final class SequentialIdIndex {
         nextOffset = next.offset();
         buckets = store.createRegion("id index", IndexArray.computeBytes(2L * maxEntryCount + INITIAL_BUCKET_COUNT));
         bucketsAddress = buckets.getAddress();
-        entryCount = new Counter(store);
     }
 
     public long getLiveBytes() {
-        return (long) entryCount.getValue() * ENTRY_BYTES;
+        return (long) entryCount * ENTRY_BYTES;
     }
 
     /** Sizes an empty index for {@code expectedCount} entries, which saves the splits. */
     public void reserveBuckets(int expectedCount) {
-        if (entryCount.getValue() == 0 && 2 * expectedCount > bucketCount) {
+        if (entryCount == 0 && 2 * expectedCount > bucketCount) {
             setBucketCount(2 * expectedCount);
         }
     }
@@ -69,17 +67,10 @@ public final class SequentialIdIndex {
         return NO_RECORD;
     }
 
-    /** Catches up with the additions of concurrent use, which split no bucket. */
-    public void growBuckets() {
-        while (2 * entryCount.getValue() > bucketCount) {
-            splitBucket();
-        }
-    }
-
     public void addRecord(long record) {
-        entryCount.addAmount(1);
-        if (!entryCount.isConcurrent) {
-            growBuckets();
+        entryCount++;
+        while (2 * entryCount > bucketCount) {
+            splitBucket();
         }
         long bucket = getBucket(UnsafeApi.getLong(record + idOffset));
         UnsafeApi.putInt(record + nextOffset, UnsafeApi.getInt(bucket));
@@ -95,7 +86,7 @@ public final class SequentialIdIndex {
             }
         }
         UnsafeApi.putInt(link, UnsafeApi.getInt(record + nextOffset));
-        entryCount.addAmount(-1);
+        entryCount--;
     }
 
     private long getRecord(int index) {

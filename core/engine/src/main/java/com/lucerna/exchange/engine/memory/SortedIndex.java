@@ -127,20 +127,13 @@ public final class SortedIndex {
         if (root == NO_INDEX || compareKey(major, minor, firstNode) < 0) {
             firstNode = node;
         }
-        setRoot(insertNode(root, node));
-    }
-
-    /** The trees of different workers can share a cache line, so an unchanged root is not written. */
-    private void setRoot(int index) {
-        if (index != root) {
-            root = index;
-        }
+        root = insertNode(root, node);
     }
 
     /** Removes a key that exists. */
     public void removeEntry(long major, long minor) {
         boolean isFirst = compareKey(major, minor, firstNode) == 0;
-        setRoot(deleteKey(root, major, minor));
+        root = deleteKey(root, major, minor);
         if (isFirst) {
             firstNode = nodes.getRecord(findLeftmost(root));
         }

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.memory;
 
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.UnsafeApi;
@@ -10,7 +9,7 @@ import org.agrona.UnsafeApi;
 /**
  * Owns the regions of one engine, and implements copy-on-write of single records for its tables.
  *
- * <p>A record starts with an int64 stamp. Before its first write after a freeze, the writing thread appends a copy to
+ * <p>A record starts with an int64 stamp. Before its first write after a freeze, the matching thread appends a copy to
  * the pool and stamps the record with the copy's position. Positions increase over all freezes, so a stamp at or above
  * {@code poolStartPosition} means "copied in this freeze", and no stamp is ever reset. A reader copies the live record
  * and then reads the stamp: if it is old, no write overlapped; if it is new, the pool has the frozen record.
@@ -23,11 +22,6 @@ public final class Store {
     }
 
     private static final long POOL_CAPACITY_BYTES = 288L << 30;
-    /** A worker reserves this much of the pool at once. It is 64 times the longest record, which bounds the unused part. */
-    private static final long POOL_CHUNK_BYTES = 128 << 10;
-    /** Each worker's two positions have a pair of cache lines to themselves. */
-    private static final int CHUNK_STRIDE = 16;
-
     private static final long SORT_BUFFER_CAPACITY_BYTES = 10L << 30;
 
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
@@ -43,12 +37,7 @@ public final class Store {
     private volatile List<Region> regions = List.of();
 
     private final List<Table> copiedTables = new ArrayList<>();
-    private final List<Table> tables = new ArrayList<>();
-    private final List<Counter> counters = new ArrayList<>();
-    /** For each worker, the position of its next copy and the end of its chunk. */
-    private final long[] chunkPositions = new long[(WorkerPool.MAX_WORKER_COUNT + 1) * CHUNK_STRIDE];
-
-    private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES + POOL_CAPACITY_BYTES / 32);
+    private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES);
     private final Region sortBuffer = new Region("sort buffer", SORT_BUFFER_CAPACITY_BYTES);
     private final long poolAddress = pool.getAddress();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -93,25 +82,6 @@ public final class Store {
         }
     }
 
-    void addTable(Table table) {
-        tables.add(table);
-    }
-
-    void addCounter(Counter counter) {
-        counters.add(counter);
-    }
-
-    /** Lets all workers of a {@link WorkerPool} allocate records and add to counters, until {@link #endConcurrentUse}. */
-    public void beginConcurrentUse() {
-        tables.forEach(table -> table.isConcurrent = true);
-        counters.forEach(counter -> counter.isConcurrent = true);
-    }
-
-    public void endConcurrentUse(int workerCount) {
-        tables.forEach(Table::endConcurrentUse);
-        counters.forEach(counter -> counter.endConcurrentUse(workerCount));
-    }
-
     public long countCopiedRecords() {
         long recordCount = 0;
         for (int i = 0; i < copiedTables.size(); i++) {
@@ -132,22 +102,12 @@ public final class Store {
             setCopyThreshold(0);
             return;
         }
-        int chunkIndex = (WorkerPool.getWorkerIndex() + 1) * CHUNK_STRIDE;
-        if (chunkPositions[chunkIndex] + recordBytes > chunkPositions[chunkIndex + 1]) {
-            reserveChunk(chunkIndex);
-        }
-        long position = chunkPositions[chunkIndex];
-        chunkPositions[chunkIndex] += recordBytes;
-        copyWords(record, poolAddress + (position - poolStartPosition), recordBytes);
-        UnsafeApi.putLongRelease(null, record, position);
+        long poolOffset = poolEndPosition - poolStartPosition;
+        pool.ensureUsed(poolOffset + recordBytes);
+        copyWords(record, poolAddress + poolOffset, recordBytes);
+        UnsafeApi.putLongRelease(null, record, poolEndPosition);
         UnsafeApi.storeStoreFence();
-    }
-
-    private synchronized void reserveChunk(int chunkIndex) {
-        chunkPositions[chunkIndex] = poolEndPosition;
-        poolEndPosition += POOL_CHUNK_BYTES;
-        chunkPositions[chunkIndex + 1] = poolEndPosition;
-        pool.ensureUsed(poolEndPosition - poolStartPosition);
+        poolEndPosition += recordBytes;
     }
 
     /** Starts copy-on-write, and returns the position that {@link #readFrozenRecord} needs. */
@@ -157,7 +117,6 @@ public final class Store {
         }
         referenceCount.incrementAndGet();
         poolStartPosition = poolEndPosition;
-        Arrays.fill(chunkPositions, 0);
         setCopyThreshold(poolStartPosition);
         isViewOpen = true;
         return poolStartPosition;

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.engine.memory;
 
 import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fixed-size records at stable addresses. Code passes a record as its address, and stores it in other records as its
@@ -12,13 +11,6 @@ public final class Table {
     /** The address that lookups return for "no such record". */
     public static final long NO_RECORD = 0;
 
-    /** Exceeds every position of the copy pool. The top byte of a stamp is 0. */
-    private static final long PRIVATE_STAMP = (1L << 56) - 1;
-    /** The number of free records that a worker takes or returns at once. */
-    private static final int TRANSFER_COUNT = 256;
-    /** A worker's cache has its size here and its indexes after it. The space at both ends keeps other objects off its cache lines. */
-    private static final int CACHE_SIZE_INDEX = 16;
-
     private final Store store;
     private final Region records;
     private final Region freeIndexes;
@@ -27,19 +19,12 @@ public final class Table {
     private final int recordBytes;
     private final int recordShift;
 
-    /** For each worker, a stack of free records. */
-    private final int[] @Nullable [] caches = new int[WorkerPool.MAX_WORKER_COUNT][];
-
-    private int cachedCount;
     private int indexLimit = 1;
     private int freeCount;
     private int maxFreeCount;
 
     /** A record whose stamp is below this is copied before a write; 0 outside a freeze, and in a derived table. */
     long copyThreshold;
-
-    /** Whether all workers may allocate and free records. The counts are then approximate. */
-    boolean isConcurrent;
 
     public Table(Store store, Layout layout, int maxRecordCount) {
         this(store, layout, maxRecordCount, false);
@@ -57,7 +42,6 @@ public final class Table {
         freeIndexes = store.createRegion(layout.getName() + " free list", (long) maxRecordCount * Integer.BYTES);
         baseAddress = records.getAddress();
         freeStackAddress = freeIndexes.getAddress();
-        store.addTable(this);
         if (!isDerived) {
             store.addCopiedTable(this, recordRegionBytes);
         }
@@ -102,7 +86,7 @@ public final class Table {
     }
 
     public int getRecordCount() {
-        return indexLimit - 1 - freeCount - cachedCount;
+        return indexLimit - 1 - freeCount;
     }
 
     public long getLiveBytes() {
@@ -111,86 +95,19 @@ public final class Table {
 
     /** Returns a zeroed, writable record: the last one freed, which is likely to be in the cache, or else a new one. */
     public long allocateRecord() {
-        long record = getRecord(isConcurrent ? takeCachedIndex() : takeIndex());
+        long record;
+        if (freeCount > 0) {
+            record = getRecord(UnsafeApi.getInt(freeStackAddress + (long) --freeCount * Integer.BYTES));
+        } else {
+            records.ensureUsed((indexLimit + 1L) << recordShift);
+            record = getRecord(indexLimit++);
+        }
         prepareWrite(record);
         return record;
     }
 
-    private int takeIndex() {
-        if (freeCount == 0 && cachedCount > 0) {
-            emptyCaches();
-        }
-        return takeSharedIndex();
-    }
-
-    private int takeSharedIndex() {
-        if (freeCount > 0) {
-            return UnsafeApi.getInt(freeStackAddress + (long) --freeCount * Integer.BYTES);
-        }
-        records.ensureUsed((indexLimit + 1L) << recordShift);
-        return indexLimit++;
-    }
-
-    private int takeCachedIndex() {
-        int[] cache = claimCache(1);
-        return cache[CACHE_SIZE_INDEX + cache[CACHE_SIZE_INDEX]--];
-    }
-
-    /** Returns the calling worker's cache, with at least {@code minSize} records. */
-    private int[] claimCache(int minSize) {
-        int[] cache = caches[WorkerPool.getWorkerIndex()];
-        if (cache == null) {
-            cache = new int[2 * (CACHE_SIZE_INDEX + TRANSFER_COUNT)];
-            caches[WorkerPool.getWorkerIndex()] = cache;
-        }
-        if (cache[CACHE_SIZE_INDEX] < minSize) {
-            fillCache(cache);
-        }
-        return cache;
-    }
-
-    /** The new records go below the present ones, which may have been prefetched. */
-    private synchronized void fillCache(int[] cache) {
-        int size = cache[CACHE_SIZE_INDEX];
-        for (int i = size; i > 0; i--) {
-            cache[CACHE_SIZE_INDEX + TRANSFER_COUNT + i] = cache[CACHE_SIZE_INDEX + i];
-        }
-        for (int i = TRANSFER_COUNT; i > 0; i--) {
-            cache[CACHE_SIZE_INDEX + i] = takeSharedIndex();
-        }
-        cache[CACHE_SIZE_INDEX] = size + TRANSFER_COUNT;
-    }
-
-    private synchronized void drainCache(int[] cache, int count) {
-        for (int i = 0; i < count; i++) {
-            addSharedIndex(cache[CACHE_SIZE_INDEX + cache[CACHE_SIZE_INDEX]--]);
-        }
-    }
-
-    private void emptyCaches() {
-        for (int[] cache : caches) {
-            if (cache != null) {
-                drainCache(cache, cache[CACHE_SIZE_INDEX]);
-            }
-        }
-        cachedCount = 0;
-    }
-
-    void endConcurrentUse() {
-        isConcurrent = false;
-        cachedCount = 0;
-        for (int[] cache : caches) {
-            cachedCount += cache == null ? 0 : cache[CACHE_SIZE_INDEX];
-        }
-    }
-
     /** Returns the record that follows {@code distance} more allocations if none is freed meanwhile, for prefetching. */
     public long peekAllocation(int distance) {
-        if (isConcurrent) {
-            int depth = Math.min(distance, TRANSFER_COUNT - 1);
-            int[] cache = claimCache(depth + 1);
-            return getRecord(cache[CACHE_SIZE_INDEX + cache[CACHE_SIZE_INDEX] - depth]);
-        }
         return getRecord(
                 distance < freeCount
                         ? UnsafeApi.getInt(freeStackAddress + (freeCount - 1L - distance) * Integer.BYTES)
@@ -236,33 +153,12 @@ public final class Table {
 
     /** Frees a record without touching it, so the user of such a table must initialize every field that it reads. */
     public void releaseRecord(long record) {
-        if (!isConcurrent) {
-            addSharedIndex(getIndex(record));
-            return;
-        }
-        int[] cache = claimCache(0);
-        if (cache[CACHE_SIZE_INDEX] == 2 * TRANSFER_COUNT) {
-            drainCache(cache, TRANSFER_COUNT);
-        }
-        cache[CACHE_SIZE_INDEX + ++cache[CACHE_SIZE_INDEX]] = getIndex(record);
-    }
-
-    private void addSharedIndex(int index) {
         long stackOffset = (long) freeCount++ * Integer.BYTES;
         if (freeCount > maxFreeCount) {
             maxFreeCount = freeCount;
             freeIndexes.ensureUsed(stackOffset + Integer.BYTES);
         }
-        UnsafeApi.putInt(freeStackAddress + stackOffset, index);
-    }
-
-    /** Marks a copy of a record that is outside its table, so that {@link #prepareWrite} ignores it. */
-    public static void markPrivateRecord(long record) {
-        UnsafeApi.putLong(record, PRIVATE_STAMP);
-    }
-
-    public static boolean isPrivateRecord(long record) {
-        return UnsafeApi.getLong(record) == PRIVATE_STAMP;
+        UnsafeApi.putInt(freeStackAddress + stackOffset, getIndex(record));
     }
 
     /** Must precede every change to a field that the snapshot reads. Derived fields, such as links, need no call. */

@@ -38,7 +38,6 @@ public final class InvariantChecker {
     private long positionRecordCount;
     private long nonzeroPositionCount;
     private long openOrderCount;
-    private int unlistedReduceOnlyCount;
     private long restingOrderCount;
 
     private InvariantChecker(ExchangeState state) {
@@ -125,7 +124,6 @@ public final class InvariantChecker {
         long account = accounts.getAccount(accountId);
         long earlierOrderCount = openOrderCount;
         int nonzeroCount = 0;
-        unlistedReduceOnlyCount = AccountRecord.REDUCE_ONLY_COUNT.get(account);
         int recordCount = accounts.listPositions(account, positionIndexes);
         for (int i = 0; i < recordCount; i++) {
             long position = accounts.getPositionAt(positionIndexes[i]);
@@ -162,7 +160,6 @@ public final class InvariantChecker {
                     accountId,
                     AccountRecord.CASH.get(account) >= 0 && AccountRecord.IS_LIQUIDATING.get(account) == 0);
         }
-        checkEqual("unlistedReduceOnlyCount", accountId, unlistedReduceOnlyCount, 0);
         checkEqual("positionCount", accountId, AccountRecord.POSITION_COUNT.get(account), nonzeroCount);
         checkEqual(
                 "accountOrderCount",
@@ -222,7 +219,6 @@ public final class InvariantChecker {
         order = state.openOrders.findFirstReduceOnly(position, side);
         for (; order != NO_RECORD; order = state.openOrders.findNextReduceOnly(order)) {
             reduceOnlyCount--;
-            unlistedReduceOnlyCount--;
         }
         checkEqual("unlinkedReduceOnlyCount", accountId, reduceOnlyCount, 0);
         checkEqual("activeOrderCount", accountId, PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock), activeCount);

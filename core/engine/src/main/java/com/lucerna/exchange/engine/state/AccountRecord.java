@@ -51,11 +51,6 @@ public final class AccountRecord {
 
     public static final Field.Uint8 EXISTS = LAYOUT.addUint8("exists");
 
-    /** Derived: the number of resting reduce-only orders that are not voided. */
-    public static final Field.Int32 REDUCE_ONLY_COUNT = LAYOUT.addInt32("reduceOnlyCount");
-    /** Derived: the number of the last parallel window in which the account was not {@link AccountDeltas certified}. */
-    public static final Field.Int32 ORDERED_WINDOW = LAYOUT.addInt32("orderedWindow");
-
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ACCOUNT_ID,
                     SEQUENCE,
@@ -73,15 +68,6 @@ public final class AccountRecord {
     public static int getMaxOpenOrders(long account) {
         int storedLimit = MAX_OPEN_ORDERS.get(account);
         return storedLimit == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : storedLimit;
-    }
-
-    /** Like {@link #prefetchBothLines(long)}, but it leaves the record in the caches of other workers. */
-    public static void prefetchBothLines(Prefetcher prefetcher, long account) {
-        if (prefetcher.isConcurrent()) {
-            prefetcher.keepValue(OPEN_ORDER_COUNT.get(account) + ORDERED_WINDOW.get(account));
-        } else {
-            prefetchBothLines(account);
-        }
     }
 
     public static void prefetchBothLines(long account) {

@@ -3,15 +3,12 @@ package com.lucerna.exchange.engine.state;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
-import com.lucerna.exchange.engine.memory.WorkerPool;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The accounts, addressed by id, and their positions. A position record is created on first use. {@link PositionSweeper} frees
@@ -41,15 +38,13 @@ public final class AccountState {
     private final long accountsAddress;
     private final long positionsAddress;
     private final long firstIsolatedAccount;
-    private final Counter nonzeroPositionCount;
-    /** By worker index while a parallel window executes, and otherwise null. */
-    private WindowWorker @Nullable [] workers;
 
     /** This count and the next id leave out the isolated accounts. */
     private int accountCount;
 
     private int maxAccountId = -1;
 
+    private int nonzeroPositionCount;
     /** The pages of the table that hold an account. */
     private long pageCount;
 
@@ -61,7 +56,6 @@ public final class AccountState {
         assignedIds = new AssignedIds(ids);
         Arrays.setAll(idsUpToLevel, _ -> new IdSet(store, "scanned account ids", EngineLimits.MAX_ISOLATED_ID));
         this.startsIdle = startsIdle;
-        nonzeroPositionCount = new Counter(store);
         directories = new PositionDirectories(store);
         accountsAddress = table.getAddress();
         positionsAddress = positions.getAddress();
@@ -74,23 +68,13 @@ public final class AccountState {
         return accountId >= 0 && accountId <= EngineLimits.MAX_ID;
     }
 
-    public void setWorkers(WindowWorker @Nullable [] workers) {
-        this.workers = workers;
-    }
-
-    /** Returns the calling worker while a parallel window executes, and otherwise null. */
-    public @Nullable WindowWorker findWorker() {
-        return workers == null ? null : workers[WorkerPool.getWorkerIndex()];
-    }
-
-    /** Returns the record of a valid id, which is zero if the account does not exist. In a parallel window it can be a delta record. */
+    /** Returns the record of a valid id, which is zero if the account does not exist. */
     public long getAccount(int accountId) {
-        WindowWorker worker = findWorker();
-        return worker == null ? getStoredAccount(accountId) : worker.routeAccount(accountId);
+        return getAccount(accountsAddress, accountId);
     }
 
-    /** Like {@link #getAccount}, for prefetching and for the fields that no command of a parallel window changes. */
-    public long getStoredAccount(int accountId) {
+    /** Like {@link #getAccount(int)}, for a caller that keeps the address of {@link #table}. */
+    public static long getAccount(long accountsAddress, int accountId) {
         return AccountRecord.TYPE.getRecord(accountsAddress, accountId + 1);
     }
 
@@ -140,7 +124,7 @@ public final class AccountState {
 
     /** Returns the extension to read, which is the all-zero record if the account has none. */
     public long getExtension(int accountId) {
-        return extensions.getRecord(AccountRecord.EXTENSION.get(getStoredAccount(accountId)));
+        return extensions.getRecord(AccountRecord.EXTENSION.get(getAccount(accountId)));
     }
 
     /** Returns the account's writable extension, and creates it if needed. */
@@ -180,12 +164,6 @@ public final class AccountState {
         }
         table.prepareWrite(account);
         AccountRecord.SCAN_LEVEL.set(account, newLevel);
-        if (!AccountDeltas.isDelta(account)) {
-            moveBetweenLevels(account, oldLevel, newLevel);
-        }
-    }
-
-    private synchronized void moveBetweenLevels(long account, int oldLevel, int newLevel) {
         for (int level = newLevel; level < oldLevel; level++) {
             idsUpToLevel[level].addId(AccountRecord.ACCOUNT_ID.get(account));
         }
@@ -219,25 +197,20 @@ public final class AccountState {
     public void addCashKeepingScanLevel(long account, long amount) {
         table.prepareWrite(account);
         AccountRecord.CASH.add(account, amount);
-        if (account >= firstIsolatedAccount && !AccountDeltas.isDelta(account)) {
+        if (account >= firstIsolatedAccount) {
             marginSettings.addIsolatedCash(AccountRecord.ACCOUNT_ID.get(account), amount);
         }
     }
 
     /** Returns the position to read, which is the all-zero record if the account has no record in the market. */
     public long getPosition(int accountId, int marketId) {
-        return getPositionAt(PositionDirectories.findPositionIndex(getStoredAccount(accountId), marketId));
+        return getPositionAt(PositionDirectories.findPositionIndex(getAccount(accountId), marketId));
     }
 
     /** Returns a position that may be written after {@link Table#prepareWrite}, and creates it if needed. */
     public long claimPosition(int accountId, int marketId) {
-        int index = PositionDirectories.findPositionIndex(getStoredAccount(accountId), marketId);
+        int index = PositionDirectories.findPositionIndex(getAccount(accountId), marketId);
         return index != NO_INDEX ? getPositionAt(index) : addPosition(positions.allocateRecord(), accountId, marketId);
-    }
-
-    /** Like {@link #claimPosition}, but returns the index. */
-    public int claimPositionIndex(int accountId, int marketId) {
-        return getPositionIndex(claimPosition(accountId, marketId));
     }
 
     /** Makes a newly allocated record the position of an account that has none in the market, and returns it. */
@@ -322,14 +295,12 @@ public final class AccountState {
 
     /** Records that the position in a market became nonzero, or zero. */
     public void setHasPosition(long account, int marketId, boolean hasPosition) {
-        if (!AccountDeltas.isDelta(account)) {
-            PositionDirectories.setNonzero(account, marketId, hasPosition);
-            nonzeroPositionCount.addAmount(hasPosition ? 1 : -1);
-        }
+        PositionDirectories.setNonzero(account, marketId, hasPosition);
+        nonzeroPositionCount += hasPosition ? 1 : -1;
     }
 
     public int getNonzeroPositionCount() {
-        return nonzeroPositionCount.getValue();
+        return nonzeroPositionCount;
     }
 
     /** Prepares a return to rules version 4, which scans every account and has no insurance claims. */

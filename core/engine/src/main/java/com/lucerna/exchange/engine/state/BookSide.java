@@ -198,7 +198,7 @@ public final class BookSide {
             pageByFirstRank.addEntry(rank - slot, 0, pageIndex);
         }
         LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), 1L << slot);
-        pages.levelCount.addAmount(1);
+        pages.levelCount++;
         int levelId = pageIndex << LevelPages.SLOT_BITS | slot;
         if (rank < bestRank) {
             bestRank = rank;
@@ -209,7 +209,7 @@ public final class BookSide {
 
     private void closeLevel(int levelId) {
         int pageIndex = levelId >>> LevelPages.SLOT_BITS;
-        pages.levelCount.addAmount(-1);
+        pages.levelCount--;
         if (LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), -(1L << (levelId & LevelPages.SLOT_MASK))) == 0) {
             int rank = getRank(levelId);
             pageByFirstRank.removeEntry(rank & ~LevelPages.SLOT_MASK, 0);

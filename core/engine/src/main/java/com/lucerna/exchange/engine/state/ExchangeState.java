@@ -11,10 +11,9 @@ import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.agrona.UnsafeApi;
 
 /** The whole replicated state with its derived indexes. */
-public final class ExchangeState implements Cloneable {
+public final class ExchangeState {
     /** For each open order an expiry, a voided side twice, a deferral and a tie to its position; timers; drift offsets. */
     private static final int MAX_TREE_NODE_COUNT = 5 * EngineLimits.MAX_OPEN_ORDERS
             + EngineLimits.MAX_POSITIONS
@@ -25,8 +24,8 @@ public final class ExchangeState implements Cloneable {
 
     public final Store store = new Store();
     public final Table globalTable = new Table(store, GlobalRecord.LAYOUT, 1);
-    /** The address of the {@link GlobalRecord}. Only {@link #createView} sets it again. */
-    public long global = globalTable.allocateRecord();
+    /** The address of the {@link GlobalRecord}. */
+    public final long global = globalTable.allocateRecord();
 
     private final Table treeNodes = SortedIndex.createNodeTable(store, MAX_TREE_NODE_COUNT);
 
@@ -47,7 +46,7 @@ public final class ExchangeState implements Cloneable {
     public final FeeTiers feeTiers = new FeeTiers(store, owners);
     public final QuoteGroups quoteGroups = new QuoteGroups(store);
     public final OwnedOrders ownedOrders =
-            new OwnedOrders(store, knownOrders, accounts, sessions, quoteGroups, this::recordMassCancel);
+            new OwnedOrders(store, knownOrders, sessions, quoteGroups, this::recordMassCancel);
     public final StopSides stopSides = new StopSides(store, knownOrders);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final DriftOffsets driftOffsets = new DriftOffsets(store, treeNodes, global);
@@ -57,10 +56,8 @@ public final class ExchangeState implements Cloneable {
     public boolean hasMemoryPressure;
 
     private Rules rules;
-    private boolean isView;
 
     public ExchangeState(int rulesVersion) {
-
         rules = new Rules(rulesVersion);
         markets = new Markets(store, knownOrders.table, treeNodes);
         marginSums = new MarginSums(accounts, markets);
@@ -77,33 +74,6 @@ public final class ExchangeState implements Cloneable {
                 global,
                 this::recordMassCancel);
         positionSweeper = new PositionSweeper(accounts);
-    }
-
-    /**
-     * Returns a state that shares everything with this one but the global record, so that a worker can have the clocks and the
-     * order ids of any command. It must be {@link #refreshView refreshed} before each use.
-     */
-    public ExchangeState createView() {
-        try {
-            ExchangeState view = (ExchangeState) clone();
-            int recordBytes = GlobalRecord.LAYOUT.getRecordBytes();
-            view.global =
-                    store.createRegion("view of the global record", recordBytes).appendBytes(recordBytes);
-            view.isView = true;
-            return view;
-        } catch (CloneNotSupportedException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    public void refreshView(ExchangeState source) {
-        UnsafeApi.copyMemory(source.global, global, GlobalRecord.LAYOUT.getRecordBytes());
-        Table.markPrivateRecord(global);
-        rules = source.rules;
-    }
-
-    public boolean isView() {
-        return isView;
     }
 
     /** Returns the version of the rules in force. It selects the state format and the schema version. */
@@ -282,13 +252,8 @@ public final class ExchangeState implements Cloneable {
 
     /** It counts replicated state only, since the number of position records depends on sweeps and restores. */
     public boolean isAtPositionLimit() {
-        return !hasRoomForPositions(0) && rules.limitsPositionRecords();
-    }
-
-    /** Returns whether {@code count} more positions or dead-man switches stay below their limit. */
-    public boolean hasRoomForPositions(int count) {
-        return accounts.getNonzeroPositionCount() + timers.getDeadManCount() + count
-                < EngineLimits.MAX_POSITIONS_AND_SWITCHES;
+        return accounts.getNonzeroPositionCount() + timers.getDeadManCount() >= EngineLimits.MAX_POSITIONS_AND_SWITCHES
+                && rules.limitsPositionRecords();
     }
 
     /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */

@@ -29,14 +29,6 @@ public final class ExecutionCounters {
         return AccountRecord.CASH.get(feeAccount) + feeAmount;
     }
 
-    /** Moves the sums of {@code other} to this. */
-    public void takeSums(ExecutionCounters other) {
-        fillCount += other.fillCount;
-        feeAmount += other.feeAmount;
-        other.fillCount = 0;
-        other.feeAmount = 0;
-    }
-
     /** Must end each batch, and precede any other use of the fee account's record. */
     public void publishSums() {
         GlobalRecord.FILL_COUNT.add(global, fillCount);

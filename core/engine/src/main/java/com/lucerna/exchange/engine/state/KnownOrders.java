@@ -46,7 +46,7 @@ public final class KnownOrders {
     public final Table extensions;
     public final SequentialIdIndex orderById;
 
-    public final HashIndex orderByClientId;
+    private final HashIndex orderByClientId;
     private final long global;
     final MarginSettings marginSettings;
     private final BooleanSupplier limitsKnownOrders;
@@ -80,11 +80,7 @@ public final class KnownOrders {
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
     public long findByClientId(int accountId, long id) {
-        return findByClientId(accountId, id, hashClientId(accountId, id));
-    }
-
-    /** The same for a caller that has the {@link #hashClientId hash}. */
-    public long findByClientId(int accountId, long id, int hash) {
+        int hash = hashClientId(accountId, id);
         long slot = orderByClientId.findFirstSlot(hash);
         for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
             long order = table.getRecord(HashIndex.getValue(slot));
@@ -151,7 +147,7 @@ public final class KnownOrders {
         return orderByClientId.getHomeSlot(hashClientId(accountId, id));
     }
 
-    public int hashClientId(int accountId, long id) {
+    private int hashClientId(int accountId, long id) {
         return ClientOrderIds.computeHash(hashSeed, accountId, id);
     }
 
@@ -196,7 +192,7 @@ public final class KnownOrders {
     }
 
     /** Frees an order that is in the id index alone. */
-    public void removeOrder(long order) {
+    private void removeOrder(long order) {
         orderById.removeRecord(order);
         freeOrder(order);
     }
@@ -206,7 +202,7 @@ public final class KnownOrders {
         OrderRecord.CLOSE_TIME_MS.set(order, RuleClocks.getServiceMs(global));
         appendClosedOrder(order);
         if (closedOrders.getOrderCount() > EngineLimits.MAX_CLOSED_ORDERS && !limitsKnownOrders.getAsBoolean()) {
-            forgetOldestOrder(closedOrders, null);
+            forgetOldestOrder(closedOrders);
         }
     }
 
@@ -252,24 +248,24 @@ public final class KnownOrders {
         return List.of(closedOrders.describeList(), closedWebOrders.describeList());
     }
 
-    /** Forgets one slice of each FIFO's orders whose retention has ended at {@code serviceMs}. A {@code worker} defers their removal from the indexes. */
-    public void forgetClosedOrders(int inputBytes, long serviceMs, @Nullable WindowWorker worker) {
+    /** Forgets one slice of each FIFO's orders whose retention has ended. */
+    public void forgetClosedOrders(int inputBytes) {
         int maxCount = computeSliceSize(limitsKnownOrders.getAsBoolean() ? inputBytes : 0);
-        forgetDueOrders(closedOrders, maxCount, serviceMs, worker);
-        forgetDueOrders(closedWebOrders, maxCount, serviceMs, worker);
+        forgetDueOrders(closedOrders, maxCount);
+        forgetDueOrders(closedWebOrders, maxCount);
     }
 
     static int computeSliceSize(int inputBytes) {
         return BASE_FORGOTTEN_ORDERS_PER_BATCH + inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER;
     }
 
-    private void forgetDueOrders(ClosedOrderQueue queue, int maxCount, long serviceMs, @Nullable WindowWorker worker) {
-        long closeTimeMs = serviceMs - queue.retentionMs;
+    private void forgetDueOrders(ClosedOrderQueue queue, int maxCount) {
+        long closeTimeMs = RuleClocks.getServiceMs(global) - queue.retentionMs;
         for (int i = 0; i < maxCount && queue.getOrderCount() > 0; i++) {
             if (OrderRecord.CLOSE_TIME_MS.get(queue.getOrder(0)) > closeTimeMs) {
                 return;
             }
-            forgetOldestOrder(queue, worker);
+            forgetOldestOrder(queue);
         }
     }
 
@@ -282,7 +278,7 @@ public final class KnownOrders {
         for (int count = closedWebOrders.getOrderCount(); count > 0; count--) {
             long order = closedWebOrders.removeOldestOrder();
             if (OrderRecord.isRejection(order)) {
-                forgetOrder(order, null);
+                forgetOrder(order);
             } else {
                 closedWebOrders.appendOrder(order);
             }
@@ -362,20 +358,16 @@ public final class KnownOrders {
                 + orderByClientId.getLiveBytes();
     }
 
-    private void forgetOldestOrder(ClosedOrderQueue queue, @Nullable WindowWorker worker) {
+    private void forgetOldestOrder(ClosedOrderQueue queue) {
         if (queue.prefetchedCount == 0) {
-            prefetchOldestOrders(queue, /* includesIndexes= */ worker == null);
+            prefetchOldestOrders(queue);
         }
-        forgetOrder(queue.removeOldestOrder(), worker);
+        forgetOrder(queue.removeOldestOrder());
     }
 
-    private void forgetOrder(long order, @Nullable WindowWorker worker) {
+    private void forgetOrder(long order) {
         if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
             addWebOrderCount(order, -1);
-        }
-        if (worker != null && !OrderRecord.isRejection(order)) {
-            worker.deferForgetting(order);
-            return;
         }
         orderByClientId.removeEntry(computeClientIdHash(order), table.getIndex(order));
         if (OrderRecord.isRejection(order)) {
@@ -385,12 +377,12 @@ public final class KnownOrders {
         }
     }
 
-    private void prefetchOldestOrders(ClosedOrderQueue queue, boolean includesIndexes) {
+    private void prefetchOldestOrders(ClosedOrderQueue queue) {
         queue.prefetchedCount = Math.min(queue.getOrderCount(), PREFETCH_GROUP_SIZE);
         for (int i = 0; i < queue.prefetchedCount; i++) {
             OrderRecord.prefetchBothLines(queue.getOrder(i));
         }
-        for (int i = 0; i < queue.prefetchedCount && includesIndexes; i++) {
+        for (int i = 0; i < queue.prefetchedCount; i++) {
             orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
             prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(queue.getOrder(i))));
         }
@@ -413,7 +405,7 @@ public final class KnownOrders {
     }
 
     /** A rejection's hash covers its terms, so that many rejections of one id form no long probe sequence. */
-    public int computeClientIdHash(long order) {
+    private int computeClientIdHash(long order) {
         return ClientOrderIds.computeHash(
                 OrderRecord.isRejection(order)
                         ? HashIndex.mixKey(hashSeed, OrderExtensionRecord.TERMS_HASH.get(getExtension(order)))

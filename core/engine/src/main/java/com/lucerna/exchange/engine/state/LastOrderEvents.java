@@ -30,14 +30,15 @@ public final class LastOrderEvents {
         }
     }
 
-    /** Records that an order changes at {@code nowMs}, unless it is about to close and be forgotten. */
-    public void recordUpdate(long order, int newStatus, long nowMs) {
+    /** Records that an order changes now, unless it is about to close and be forgotten. */
+    public void recordUpdate(long order, int newStatus) {
         if (!isTracking()
                 || (newStatus != OrderRecord.STATUS_OPEN
                         && newStatus != OrderRecord.STATUS_UNTRIGGERED
                         && !OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID))) {
             return;
         }
+        long nowMs = GlobalRecord.TIME_MS.get(global);
         int age = (int) Math.min(nowMs - OrderRecord.CREATE_TIME_MS.get(order) + 1, AGE_OVERFLOW);
         orders.table.prepareWrite(order);
         OrderRecord.UPDATE_AGE.set(order, age);

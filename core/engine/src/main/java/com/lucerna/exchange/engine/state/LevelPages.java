@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
-import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.ListSeekIndex;
@@ -61,7 +60,7 @@ final class LevelPages {
      */
     private final long recentPagesAddress;
 
-    final Counter levelCount;
+    int levelCount;
 
     LevelPages(Store store, Table orders) {
         queueSeekIndex = new ListSeekIndex(
@@ -73,7 +72,6 @@ final class LevelPages {
         recentPagesAddress = store.createRegion(
                         "recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES)
                 .getAddress();
-        levelCount = new Counter(store);
     }
 
     long getLevel(int levelId) {
@@ -121,12 +119,7 @@ final class LevelPages {
         long page = pages.allocateRecord();
         int pageIndex = pages.getIndex(page);
         KEY.set(page, key);
-        long usedBytes = ((pageIndex + 1L) << SLOT_BITS) * LEVEL_BYTES;
-        if (usedBytes > levels.getUsedBytes()) {
-            synchronized (levels) {
-                levels.ensureUsed(usedBytes);
-            }
-        }
+        levels.ensureUsed(((pageIndex + 1L) << SLOT_BITS) * LEVEL_BYTES);
         return pageIndex;
     }
 
@@ -139,10 +132,10 @@ final class LevelPages {
     }
 
     long getUnusedLevelBytes() {
-        return (((long) pages.getRecordCount() << SLOT_BITS) - levelCount.getValue()) * LEVEL_BYTES;
+        return (((long) pages.getRecordCount() << SLOT_BITS) - levelCount) * LEVEL_BYTES;
     }
 
     long getLiveBytes() {
-        return pages.getLiveBytes() + (long) levelCount.getValue() * LEVEL_BYTES;
+        return pages.getLiveBytes() + (long) levelCount * LEVEL_BYTES;
     }
 }

@@ -136,10 +136,6 @@ public final class MarginSums {
     }
 
     private void renewSums(long account, boolean isExact) {
-        if (AccountDeltas.isDelta(account)) {
-            throw new IllegalStateException(
-                    "a check failed on a delta record: accountId=" + AccountRecord.ACCOUNT_ID.get(account));
-        }
         if (isExact && isExact(account) && tryApplyMarkChanges(account)) {
             return;
         }

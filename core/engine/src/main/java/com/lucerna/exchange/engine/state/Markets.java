@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.BinomialHeap;
-import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.SortedIndex;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The listed markets, and the versions that tell when per-account caches are out of date. */
 public final class Markets {
 
-    /** A worker of a parallel window has the markets of whole shards. No result depends on this number. */
-    public static final int SHARD_COUNT = 128;
     /** For each open order a trigger or a live-order entry, and the level pages. */
     private static final int MAX_BOOK_NODE_COUNT = 2 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_PRICE_LEVELS;
 
@@ -36,8 +33,8 @@ public final class Markets {
     private final Table bookNodes;
     private final LevelPages levelPages;
 
-    final Counter openOrderCount;
-    final Counter untriggeredOrderCount;
+    int openOrderCount;
+    int untriggeredOrderCount;
 
     private final @Nullable Market[] marketById = new Market[EngineLimits.MAX_MARKET_ID + 1];
     private final Market[] @Nullable [] singletonById = new Market[EngineLimits.MAX_MARKET_ID + 1][];
@@ -74,8 +71,6 @@ public final class Markets {
         queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
         bookNodes = SortedIndex.createNodeTable(store, MAX_BOOK_NODE_COUNT);
         levelPages = new LevelPages(store, orders);
-        openOrderCount = new Counter(store);
-        untriggeredOrderCount = new Counter(store);
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
         liveTimes = new MarketTimeIndex(treeNodes);
         unreportedIds = new IdSet(store, "unreported markets", EngineLimits.MAX_MARKET_ID);
@@ -134,21 +129,17 @@ public final class Markets {
         return listedMarkets.length == 0 ? 0 : listedMarkets[listedMarkets.length - 1].id;
     }
 
-    public static int getShardIndex(int marketId) {
-        return marketId & (SHARD_COUNT - 1);
-    }
-
     public int countOpenOrders() {
-        return openOrderCount.getValue();
+        return openOrderCount;
     }
 
     /** It is exact between commands. */
     public int countRestingOrders() {
-        return openOrderCount.getValue() - untriggeredOrderCount.getValue();
+        return openOrderCount - untriggeredOrderCount;
     }
 
     private int countLevels() {
-        return levelPages.levelCount.getValue();
+        return levelPages.levelCount;
     }
 
     /** Returns all markets for id 0, else the one market, or null if it is not listed. */
@@ -356,14 +347,14 @@ public final class Markets {
     }
 
     /** Prefetches what appending an order to a level of any book writes, once the level is in the cache. */
-    public void prefetchLevelTail(Prefetcher prefetcher, int levelId) {
-        LevelPages.QUEUE.prefetchTail(prefetcher, ordersAddress, levelPages.getLevel(levelId));
+    public void prefetchLevelTail(int levelId) {
+        LevelPages.QUEUE.prefetchTail(ordersAddress, levelPages.getLevel(levelId));
     }
 
     /** Prefetches what taking an order out of its book writes, once the order is in the cache. */
-    public void prefetchBookRemoval(Prefetcher prefetcher, long order) {
+    public void prefetchBookRemoval(long order) {
         prefetchLevel(OrderRecord.LEVEL.get(order));
-        LevelPages.QUEUE.prefetchNeighbours(prefetcher, ordersAddress, order);
+        LevelPages.QUEUE.prefetchNeighbours(ordersAddress, order);
     }
 
     void clearLaterFields(int rulesVersion) {

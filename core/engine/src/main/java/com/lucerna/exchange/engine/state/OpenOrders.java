@@ -33,7 +33,7 @@ public final class OpenOrders {
     private final MarginSums marginSums;
     /** Over the orders of each side of a position. The list id is the address of the side block. */
     private final ListSeekIndex sideSeekIndex;
-    /** Workers change this index under its monitor, and never read it. */
+
     private final SortedIndex orderByExpiry;
 
     OpenOrders(
@@ -188,13 +188,8 @@ public final class OpenOrders {
 
     /** The part of {@link #openOrder} that concerns the id indexes and the count. */
     public void indexOrder(long order, Market market) {
-        WindowWorker worker = accounts.findWorker();
-        if (worker == null) {
-            knownOrders.indexOrder(order);
-        } else {
-            worker.deferIndexing(order);
-        }
-        markets.openOrderCount.addAmount(1);
+        knownOrders.indexOrder(order);
+        markets.openOrderCount++;
     }
 
     /** The part of {@link #openOrder} that concerns the extension. */
@@ -207,9 +202,7 @@ public final class OpenOrders {
         }
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
-            synchronized (orderByExpiry) {
-                orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
-            }
+            orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
         }
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
             PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), 1);
@@ -275,7 +268,6 @@ public final class OpenOrders {
             int firstIndex = PositionRecord.FIRST_REDUCE_ONLY.get(sideBlock);
             OrderExtensionRecord.NEXT_REDUCE_ONLY.set(knownOrders.claimExtension(order), firstIndex);
             PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, orders.getIndex(order));
-            AccountRecord.REDUCE_ONLY_COUNT.add(getAccount(order), 1);
         } else {
             addOpenLots(order, OrderRecord.getRemainingLots(order));
         }
@@ -327,12 +319,7 @@ public final class OpenOrders {
         }
         OrderRecord.setStatus(order, status);
         OrderRecord.CLOSE_CAUSE.set(order, closeCause);
-        WindowWorker worker = accounts.findWorker();
-        if (worker == null) {
-            knownOrders.releaseClosedOrder(order, isIndexed);
-        } else {
-            worker.deferRelease(order, isIndexed);
-        }
+        knownOrders.releaseClosedOrder(order, isIndexed);
     }
 
     /** Returns one of the side's resting reduce-only orders that are not voided, or no record. */
@@ -351,9 +338,7 @@ public final class OpenOrders {
             untriggered.releaseTrigger(order, market);
         }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
-            synchronized (orderByExpiry) {
-                orderByExpiry.removeEntry(getExpiryMs(order), OrderRecord.ORDER_ID.get(order));
-            }
+            orderByExpiry.removeEntry(getExpiryMs(order), OrderRecord.ORDER_ID.get(order));
         }
         long sideBlock = getSideBlock(order);
         boolean isVoided = isVoided(order);
@@ -364,7 +349,7 @@ public final class OpenOrders {
         PositionRecord.ORDERS.removeRecord(ordersAddress, sideBlock, order);
         sideSeekIndex.removeRecord(sideBlock, order);
         AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), -1);
-        markets.openOrderCount.addAmount(-1);
+        markets.openOrderCount--;
         if (isVoided) {
             voided.endMassCancelIfDone(getPosition(order), OrderRecord.getSide(order));
         } else {
@@ -373,7 +358,6 @@ public final class OpenOrders {
     }
 
     private void unlinkReduceOnly(long order) {
-        AccountRecord.REDUCE_ONLY_COUNT.add(getAccount(order), -1);
         int nextIndex = OrderExtensionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getExtension(order));
         long predecessor = findFirstReduceOnly(getPosition(order), OrderRecord.getSide(order));
         if (predecessor == order) {

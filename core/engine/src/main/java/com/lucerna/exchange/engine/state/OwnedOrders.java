@@ -6,7 +6,6 @@ import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /**
@@ -21,17 +20,16 @@ public final class OwnedOrders {
     private static final int MAX_NODE_COUNT = 6 * EngineLimits.MAX_OPEN_ORDERS;
 
     private final KnownOrders knownOrders;
-    private final AccountState accounts;
     private final Sessions sessions;
     private final QuoteGroups groups;
     private final IntConsumer cancelListener;
     private final Table nodes;
 
     /**
-     * One index for each shard of the markets. The major part is the owner: a negated session id, or a group's key and generation. The minor part is the side key, which is
+     * The major part is the owner: a negated session id, or a group's key and generation. The minor part is the side key, which is
      * 2 * market id + side, and the order id. So an owner's invalidated orders are its first on each side.
      */
-    private final SortedIndex[] ordersByShard = new SortedIndex[Markets.SHARD_COUNT];
+    private final SortedIndex ordersByOwner;
 
     /** An entry (side key, owner) for each side on which an owner has invalidated an order. */
     private final SortedIndex invalidatedSides;
@@ -40,19 +38,13 @@ public final class OwnedOrders {
     private final SortedIndex invalidatedSidesByAccount;
 
     OwnedOrders(
-            Store store,
-            KnownOrders knownOrders,
-            AccountState accounts,
-            Sessions sessions,
-            QuoteGroups groups,
-            IntConsumer cancelListener) {
+            Store store, KnownOrders knownOrders, Sessions sessions, QuoteGroups groups, IntConsumer cancelListener) {
         this.cancelListener = cancelListener;
-        this.accounts = accounts;
         this.knownOrders = knownOrders;
         this.sessions = sessions;
         this.groups = groups;
         nodes = SortedIndex.createNodeTable(store, MAX_NODE_COUNT);
-        Arrays.setAll(ordersByShard, _ -> new SortedIndex(nodes));
+        ordersByOwner = new SortedIndex(nodes);
         invalidatedSides = new SortedIndex(nodes);
         invalidatedSidesByAccount = new SortedIndex(nodes);
     }
@@ -94,12 +86,11 @@ public final class OwnedOrders {
     /** Stores the group's {@link #isCurrentQuote current} quotes on one side that are not voided, by order id, and returns their count. */
     public int listQuotes(long group, long position, int marketId, int side, long[] quotes) {
         long owner = packGroupOwner(QuoteGroupRecord.KEY.get(group), QuoteGroupRecord.GENERATION.get(group));
-        int count = getOrders(2L * marketId)
-                .listValues(
-                        owner,
-                        packOrderKey(2L * marketId + side, PositionRecord.getVoidOrderId(position, side)),
-                        packOrderKey(2L * marketId + side + 1, 0),
-                        quotes);
+        int count = ordersByOwner.listValues(
+                owner,
+                packOrderKey(2L * marketId + side, PositionRecord.getVoidOrderId(position, side)),
+                packOrderKey(2L * marketId + side + 1, 0),
+                quotes);
         for (int i = 0; i < count; i++) {
             quotes[i] = knownOrders.table.getRecord((int) quotes[i]);
             OrderRecord.prefetchBothLines(quotes[i]);
@@ -109,10 +100,7 @@ public final class OwnedOrders {
 
     /** Counts the fill of an open maker order toward the protection of its group, if it has one. */
     public void recordFill(long order, long notional, long steadyMs) {
-        WindowWorker worker = accounts.findWorker();
-        if (worker != null) {
-            worker.deferQuoteFill(getGroup(order), OrderRecord.getSide(order), notional);
-        } else if (groups.recordFill(getGroup(order), OrderRecord.getSide(order), notional, steadyMs)) {
+        if (groups.recordFill(getGroup(order), OrderRecord.getSide(order), notional, steadyMs)) {
             refreshAllSides(getGroupOwner(knownOrders.getExtension(order)), OrderRecord.ACCOUNT_ID.get(order));
         }
     }
@@ -128,13 +116,11 @@ public final class OwnedOrders {
     /** Returns whether an order that the session has invalidated awaits its removal. */
     public boolean hasInvalidatedOrdersOfSession(long session) {
         long owner = -SessionRecord.SESSION_ID.get(session);
-        for (SortedIndex orders : ordersByShard) {
-            for (long order = findFirstOrder(orders, owner, 0);
-                    order != NO_RECORD;
-                    order = findFirstOrder(orders, owner, getSideKey(order) + 1)) {
-                if (isInvalidatedBySession(order)) {
-                    return true;
-                }
+        for (long order = findFirstOrder(owner, 0);
+                order != NO_RECORD;
+                order = findFirstOrder(owner, getSideKey(order) + 1)) {
+            if (isInvalidatedBySession(order)) {
+                return true;
             }
         }
         return false;
@@ -143,16 +129,14 @@ public final class OwnedOrders {
     /** Takes a session from its orders, which stay open. It must have invalidated none of them. */
     public void releaseOrders(long session) {
         long owner = -SessionRecord.SESSION_ID.get(session);
-        for (SortedIndex orders : ordersByShard) {
-            for (long order; (order = findFirstOrder(orders, owner, 0)) != NO_RECORD; ) {
-                orders.removeEntry(owner, getOrderKey(order));
-                long extension = knownOrders.getExtension(order);
-                knownOrders.extensions.prepareWrite(extension);
-                OrderExtensionRecord.SESSION_ID.set(extension, 0);
-                if (OrderExtensionRecord.GROUP_KEY.get(extension) == 0) {
-                    knownOrders.table.prepareWrite(order);
-                    OrderRecord.ATTRIBUTES.set(order, OrderRecord.ATTRIBUTES.get(order) & ~OrderRecord.HAS_OWNER);
-                }
+        for (long order; (order = findFirstOrder(owner, 0)) != NO_RECORD; ) {
+            ordersByOwner.removeEntry(owner, getOrderKey(order));
+            long extension = knownOrders.getExtension(order);
+            knownOrders.extensions.prepareWrite(extension);
+            OrderExtensionRecord.SESSION_ID.set(extension, 0);
+            if (OrderExtensionRecord.GROUP_KEY.get(extension) == 0) {
+                knownOrders.table.prepareWrite(order);
+                OrderRecord.ATTRIBUTES.set(order, OrderRecord.ATTRIBUTES.get(order) & ~OrderRecord.HAS_OWNER);
             }
         }
     }
@@ -184,8 +168,7 @@ public final class OwnedOrders {
         }
         long node = invalidatedSides.findHigherNode(2L * cursorMarketId + Sides.SELL, Long.MAX_VALUE);
         node = node == NO_RECORD ? invalidatedSides.getFirstNode() : node;
-        return findFirstOrder(
-                getOrders(SortedIndex.getMajor(node)), SortedIndex.getMinor(node), SortedIndex.getMajor(node));
+        return findFirstOrder(SortedIndex.getMinor(node), SortedIndex.getMajor(node));
     }
 
     boolean hasInvalidatedOrders() {
@@ -212,7 +195,7 @@ public final class OwnedOrders {
     }
 
     boolean isEmpty() {
-        return nodes.getRecordCount() == 0;
+        return ordersByOwner.isEmpty();
     }
 
     long getLiveBytes() {
@@ -222,11 +205,10 @@ public final class OwnedOrders {
     /** Indexes an order with an owner when it opens or is restored. */
     void addOrder(long order) {
         long extension = knownOrders.getExtension(order);
-        SortedIndex ordersByOwner = getOrders(getSideKey(order));
         int groupKey = OrderExtensionRecord.GROUP_KEY.get(extension);
         if (groupKey != 0) {
             OrderExtensionRecord.GROUP.set(extension, groups.table.getIndex(groups.claimGroup(groupKey)));
-            addQuoteCount(getGroup(order), 1);
+            groups.addQuoteCount(getGroup(order), 1);
             ordersByOwner.addEntry(getGroupOwner(extension), getOrderKey(order), knownOrders.table.getIndex(order));
         }
         if (getSessionId(order) != 0) {
@@ -239,7 +221,6 @@ public final class OwnedOrders {
     void removeOrder(long order, boolean isIndexed) {
         long extension = knownOrders.getExtension(order);
         if (isIndexed) {
-            SortedIndex ordersByOwner = getOrders(getSideKey(order));
             boolean isQuote = OrderExtensionRecord.GROUP_KEY.get(extension) != 0;
             if (isQuote) {
                 ordersByOwner.removeEntry(getGroupOwner(extension), getOrderKey(order));
@@ -249,27 +230,13 @@ public final class OwnedOrders {
             }
             refreshOwners(order);
             if (isQuote) {
-                addQuoteCount(getGroup(order), -1);
+                groups.addQuoteCount(getGroup(order), -1);
             }
         }
         // A quote has no client order id, so its record is about to be freed.
         knownOrders.extensions.prepareWrite(extension);
         OrderExtensionRecord.SESSION_ID.set(extension, 0);
         OrderRecord.ATTRIBUTES.set(order, OrderRecord.ATTRIBUTES.get(order) & ~OrderRecord.HAS_OWNER);
-    }
-
-    private void addQuoteCount(long group, int count) {
-        WindowWorker worker = accounts.findWorker();
-        if (worker == null) {
-            groups.addQuoteCount(group, count);
-            groups.freeIfUnused(group);
-        } else {
-            worker.deferQuoteCount(group, count);
-        }
-    }
-
-    private SortedIndex getOrders(long sideKey) {
-        return ordersByShard[Markets.getShardIndex((int) (sideKey / 2))];
     }
 
     private void refreshOwners(long order) {
@@ -281,18 +248,16 @@ public final class OwnedOrders {
     }
 
     private void refreshAllSides(long owner, int accountId) {
-        for (SortedIndex orders : ordersByShard) {
-            for (long order = findFirstOrder(orders, owner, 0);
-                    order != NO_RECORD;
-                    order = findFirstOrder(orders, owner, getSideKey(order) + 1)) {
-                refreshSide(owner, accountId, getSideKey(order));
-                cancelListener.accept(OrderRecord.ACCOUNT_ID.get(order));
-            }
+        for (long order = findFirstOrder(owner, 0);
+                order != NO_RECORD;
+                order = findFirstOrder(owner, getSideKey(order) + 1)) {
+            refreshSide(owner, accountId, getSideKey(order));
+            cancelListener.accept(OrderRecord.ACCOUNT_ID.get(order));
         }
     }
 
     private void refreshSide(long owner, int accountId, long sideKey) {
-        long order = findFirstOrder(getOrders(sideKey), owner, sideKey);
+        long order = findFirstOrder(owner, sideKey);
         boolean hasInvalidatedOrder = order != NO_RECORD
                 && getSideKey(order) == sideKey
                 && (owner > 0 ? isInvalidatedByGroup(order) : isInvalidatedBySession(order));
@@ -309,7 +274,7 @@ public final class OwnedOrders {
     }
 
     /** Returns the owner's first order on the first side from {@code minSideKey} on, or no record. */
-    private long findFirstOrder(SortedIndex ordersByOwner, long owner, long minSideKey) {
+    private long findFirstOrder(long owner, long minSideKey) {
         long node = ordersByOwner.findHigherNode(owner, packOrderKey(minSideKey, 0));
         return node != NO_RECORD && SortedIndex.getMajor(node) == owner
                 ? knownOrders.table.getRecord(SortedIndex.getValue(node))

@@ -53,12 +53,6 @@ public final class PositionDirectories {
         }
     }
 
-    /** Returns the address of that slot, or of the account if it has no directory. */
-    public static long getHomeSlot(long account, int marketId) {
-        long directory = AccountRecord.DIRECTORY.get(account);
-        return directory == NO_DIRECTORY ? account : getSlot(directory, marketId);
-    }
-
     static int getSlotCount(long directory) {
         // A shift uses only the low bits of its distance. The mask maps NO_DIRECTORY to 0.
         return (1 << (int) directory) & ~1;

@@ -48,33 +48,9 @@ public final class QuoteGroups {
         return group;
     }
 
-    /** {@link #freeIfUnused} must follow a fall. */
-    public void addQuoteCount(long group, int count) {
+    void addQuoteCount(long group, int count) {
         QuoteGroupRecord.QUOTE_COUNT.add(group, count);
-    }
-
-    /**
-     * Returns a notional that the group's further fills must reach in all before its protection can fire, at any later time. It is
-     * {@code Long.MAX_VALUE} without protection.
-     */
-    public static long getHeadroom(long group) {
-        long maxNotional = QuoteGroupRecord.MAX_NOTIONAL.get(group);
-        long maxNetNotional = QuoteGroupRecord.MAX_NET_NOTIONAL.get(group);
-        return Math.min(
-                maxNotional == 0 ? Long.MAX_VALUE : maxNotional - QuoteGroupRecord.NOTIONAL.get(group),
-                maxNetNotional == 0
-                        ? Long.MAX_VALUE
-                        : maxNetNotional - Math.abs(QuoteGroupRecord.NET_NOTIONAL.get(group)));
-    }
-
-    public static boolean hasQuotes(long group) {
-        return QuoteGroupRecord.QUOTE_COUNT.get(group) > 0;
-    }
-
-    /** Returns whether the group exists, and would be the same if it lost its last quote and got another. */
-    public static boolean isStable(long group) {
-        return isPresent(group)
-                && (QuoteGroupRecord.WINDOW_MS.get(group) != 0 || QuoteGroupRecord.GENERATION.get(group) == 0);
+        freeIfUnused(group);
     }
 
     /** The window and the freeze stay, unless {@code windowMs} is 0. */
@@ -123,7 +99,7 @@ public final class QuoteGroups {
     }
 
     /** Adds a fill to the window, or freezes the group and returns true if the fill fires the protection. */
-    public boolean recordFill(long group, int side, long notional, long nowMs) {
+    boolean recordFill(long group, int side, long notional, long nowMs) {
         if (QuoteGroupRecord.WINDOW_MS.get(group) == 0) {
             return false;
         }
@@ -155,10 +131,8 @@ public final class QuoteGroups {
         QuoteGroupRecord.NET_NOTIONAL.set(group, netNotional);
     }
 
-    public void freeIfUnused(long group) {
-        if (isPresent(group)
-                && QuoteGroupRecord.QUOTE_COUNT.get(group) == 0
-                && QuoteGroupRecord.WINDOW_MS.get(group) == 0) {
+    private void freeIfUnused(long group) {
+        if (QuoteGroupRecord.QUOTE_COUNT.get(group) == 0 && QuoteGroupRecord.WINDOW_MS.get(group) == 0) {
             groupByKey.removeEntry(QuoteGroupRecord.KEY.get(group), 0);
             table.freeRecord(group);
         }

@@ -8,7 +8,7 @@ import com.lucerna.exchange.engine.memory.Table;
 
 /**
  * Indexes the fired stops that rest. A <b>group</b> has those of one holder and one key that are all reduce-only or all not, so a
- * trading state forbids either all of them or none. Workers change the index under its monitor, and never read it.
+ * trading state forbids either all of them or none.
  */
 public final class RestingStops {
     private static final int HOLDER_SHIFT = 32;
@@ -42,12 +42,12 @@ public final class RestingStops {
                 : NO_RECORD;
     }
 
-    synchronized void addOrder(long order) {
+    void addOrder(long order) {
         ordersByGroup.addEntry(
                 computeGroupKey(order), OrderRecord.ORDER_ID.get(order), knownOrders.table.getIndex(order));
     }
 
-    synchronized void removeOrder(long order) {
+    void removeOrder(long order) {
         ordersByGroup.removeEntry(computeGroupKey(order), OrderRecord.ORDER_ID.get(order));
     }
 

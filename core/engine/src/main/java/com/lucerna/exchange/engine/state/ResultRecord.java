@@ -29,7 +29,7 @@ public final class ResultRecord {
     public static final Field.Uint8 STATUS = LAYOUT.addUint8("status");
 
     /** The word of the time, the code and the status. */
-    private static final Field.Int64 OUTCOME = new Field.Int64("outcome", TIME_MS.offset());
+    static final Field.Int64 OUTCOME = new Field.Int64("outcome", TIME_MS.offset());
 
     private static final int RETRY_FLAG = 0x80;
     /** The {@link #CODE} of {@code DUPLICATE_CLIENT_ORDER_ID} with a null retry flag, which no other code has. */
@@ -53,15 +53,6 @@ public final class ResultRecord {
             .introduceFields(RulesVersion.V3, TIME_MS);
 
     private ResultRecord() {}
-
-    /** Zeroes the fields after the position. */
-    public static void clearOutcome(long result) {
-        ORDER_ID.set(result, 0);
-        VALUE.set(result, 0);
-        FILLED_LOTS.set(result, 0);
-        REMAINING_LOTS.set(result, 0);
-        OUTCOME.set(result, 0);
-    }
 
     public static int getCode(long result) {
         int code = CODE.get(result);

@@ -8,8 +8,6 @@ import com.lucerna.exchange.engine.Engine;
  * {@link GlobalRecord}, and returns the log time before rules version 3.
  */
 public final class RuleClocks {
-    public static final int SAVED_VALUE_COUNT = 6;
-
     /** A working leader appends a batch at least twice in this time. */
     private static final long MAX_SERVED_GAP_MS = 1_000;
 
@@ -23,7 +21,7 @@ public final class RuleClocks {
     private RuleClocks() {}
 
     /**
-     * Moves all times to those of a batch. Invalid offsets count as 0. The global record must be writable. In a view nothing else changes.
+     * Moves all times to those of a batch. Invalid offsets count as 0. The global record must be writable.
      *
      * @param loggedSteadyMs the batch's steady time, or 0 if it has none
      */
@@ -50,7 +48,7 @@ public final class RuleClocks {
                 // A forward step may be a pause that steady time missed, so it counts wherever that destroys nothing.
                 stepMs = excessMs > MAX_SKEW_MS ? excessMs : 0;
                 GlobalRecord.REQUEST_OFFSET_MS.add(global, stepMs);
-                state.markets.shiftPriceTimes(state.isView() ? 0 : -stepMs);
+                state.markets.shiftPriceTimes(-stepMs);
                 if (GlobalRecord.SERVED_TIME_MS.get(global) != 0) {
                     GlobalRecord.SERVED_TIME_MS.add(global, -stepMs);
                 }
@@ -59,9 +57,7 @@ public final class RuleClocks {
             }
             long steadyMs = getSteadyMs(global) + elapsedMs;
             OutageGrace.updateGrace(state, steadyMs, elapsedMs + stepMs);
-            if (!state.isView()) {
-                OutagePrices.expireReports(state, steadyMs);
-            }
+            OutagePrices.expireReports(state, steadyMs);
             long servedMs = state.sessions.hasConnectedSession() ? Math.min(elapsedMs, MAX_SERVED_GAP_MS) : 0;
             GlobalRecord.OUTAGE_MS.add(global, nowMs - state.getNowMs() - servedMs);
             GlobalRecord.EARLIEST_OFFSET_MS.set(global, earliestMs - nowMs);
@@ -69,31 +65,6 @@ public final class RuleClocks {
             GlobalRecord.STEADY_OFFSET_MS.set(global, steadyMs - nowMs);
         }
         GlobalRecord.TIME_MS.set(global, nowMs);
-    }
-
-    /** Stores the position and the clocks that differ between batches without a step, in {@link #SAVED_VALUE_COUNT} values. */
-    public static void saveClocks(long global, long[] values, int offset) {
-        values[offset] = GlobalRecord.POSITION.get(global);
-        values[offset + 1] = GlobalRecord.TIME_MS.get(global);
-        values[offset + 2] = GlobalRecord.EARLIEST_OFFSET_MS.get(global);
-        values[offset + 3] = GlobalRecord.LATEST_OFFSET_MS.get(global);
-        values[offset + 4] = GlobalRecord.STEADY_OFFSET_MS.get(global);
-        values[offset + 5] = GlobalRecord.OUTAGE_MS.get(global);
-    }
-
-    /** The inverse of {@link #saveClocks}. */
-    public static void loadClocks(long global, long[] values, int offset) {
-        GlobalRecord.POSITION.set(global, values[offset]);
-        GlobalRecord.TIME_MS.set(global, values[offset + 1]);
-        GlobalRecord.EARLIEST_OFFSET_MS.set(global, values[offset + 2]);
-        GlobalRecord.LATEST_OFFSET_MS.set(global, values[offset + 3]);
-        GlobalRecord.STEADY_OFFSET_MS.set(global, values[offset + 4]);
-        GlobalRecord.OUTAGE_MS.set(global, values[offset + 5]);
-    }
-
-    /** Returns whether the wall time has made a forward step between two global records. */
-    public static boolean hasStepped(long earlierGlobal, long laterGlobal) {
-        return GlobalRecord.REQUEST_OFFSET_MS.get(earlierGlobal) != GlobalRecord.REQUEST_OFFSET_MS.get(laterGlobal);
     }
 
     /** Returns a time that has certainly passed. Funding and the removal of expired orders wait for it. */
@@ -143,7 +114,7 @@ public final class RuleClocks {
     }
 
     /** Returns a time that stands still while no client can send a request, and so cannot retry an order. */
-    public static long getServiceMs(long global) {
+    static long getServiceMs(long global) {
         return GlobalRecord.TIME_MS.get(global) - GlobalRecord.OUTAGE_MS.get(global);
     }
 

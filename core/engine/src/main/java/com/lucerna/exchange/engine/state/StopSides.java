@@ -104,7 +104,7 @@ public final class StopSides {
     }
 
     /** Returns the record that counts the order from now on. */
-    synchronized long addOrder(long order, long position) {
+    long addOrder(long order, long position) {
         long stops = claimSide(computeKey(position, OrderRecord.getSide(order)));
         StopSideRecord.ORDER_COUNT.add(stops, 1);
         ordersBySide.addEntry(
@@ -114,7 +114,7 @@ public final class StopSides {
     }
 
     /** Must precede the removal of a stop from the list of its side. */
-    synchronized void removeOrder(long order, long stops, boolean isVoided) {
+    void removeOrder(long order, long stops, boolean isVoided) {
         OrderExtensionRecord.STOP_SIDE.set(knownOrders.getExtension(order), NO_INDEX);
         StopSideRecord.ORDER_COUNT.add(stops, -1);
         ordersBySide.removeEntry(StopSideRecord.KEY.get(stops), OrderRecord.ORDER_ID.get(order));

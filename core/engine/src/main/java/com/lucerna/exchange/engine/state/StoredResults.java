@@ -4,7 +4,6 @@ import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.Rules;
-import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -35,13 +34,12 @@ public final class StoredResults {
     public final Table blocks;
     private final long blocksAddress;
 
-    private final Counter resultCount;
+    private int resultCount;
 
     StoredResults(Store store) {
         // Only a session's first and last blocks have unused slots.
         blocks = new Table(store, BLOCK, MAX_RESULT_COUNT / SLOTS_PER_BLOCK + 2 * EngineLimits.MAX_SESSIONS);
         blocksAddress = blocks.getAddress();
-        resultCount = new Counter(store);
     }
 
     /** Returns the address to which the offsets of {@link ResultRecord} apply. */
@@ -51,13 +49,9 @@ public final class StoredResults {
 
     /** Returns how many results a session may hold after a frame with new commands. */
     public int getWindowSize() {
-        return resultCount.getValue() < EngineLimits.WINDOW_REDUCTION_RESULT_COUNT
+        return resultCount < EngineLimits.WINDOW_REDUCTION_RESULT_COUNT
                 ? Limits.SESSION_WINDOW_SIZE
                 : EngineLimits.REDUCED_WINDOW_SIZE;
-    }
-
-    public int getResultCount() {
-        return resultCount.getValue();
     }
 
     /** Appends a result to a writable session's window. Its other fields are 0. */
@@ -71,10 +65,14 @@ public final class StoredResults {
         long result = getResult(getBlock(SessionRecord.LAST_RESULT_BLOCK.get(session)), slot);
         SessionRecord.END_RESULT_SLOT.set(session, slot + 1);
         SessionRecord.RESULT_COUNT.add(session, 1);
-        resultCount.addAmount(1);
+        resultCount++;
         ResultRecord.SEQUENCE.set(result, sequence);
         ResultRecord.POSITION.set(result, position);
-        ResultRecord.clearOutcome(result);
+        ResultRecord.ORDER_ID.set(result, 0);
+        ResultRecord.VALUE.set(result, 0);
+        ResultRecord.FILLED_LOTS.set(result, 0);
+        ResultRecord.REMAINING_LOTS.set(result, 0);
+        ResultRecord.OUTCOME.set(result, 0);
         return result;
     }
 
@@ -106,7 +104,7 @@ public final class StoredResults {
 
     /** Discards the first {@code count} results of a writable session. */
     public void discardResults(long session, int count) {
-        resultCount.addAmount(-count);
+        resultCount -= count;
         int remainingCount = SessionRecord.RESULT_COUNT.add(session, -count);
         int firstSlot = SessionRecord.FIRST_RESULT_SLOT.get(session) + count;
         int firstIndex = SessionRecord.FIRST_RESULT_BLOCK.get(session);
@@ -180,7 +178,7 @@ public final class StoredResults {
     }
 
     long getLiveBytes() {
-        return (long) resultCount.getValue() * ResultRecord.SLOT_BYTES;
+        return (long) resultCount * ResultRecord.SLOT_BYTES;
     }
 
     private long getBlock(int blockIndex) {

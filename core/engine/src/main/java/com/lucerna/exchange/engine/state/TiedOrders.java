@@ -22,7 +22,7 @@ public final class TiedOrders {
     }
 
     /** Returns the side's first order with an id above {@code orderId}, or no record. */
-    public synchronized long findOrderAfter(long position, int side, long orderId) {
+    public long findOrderAfter(long position, int side, long orderId) {
         long node = ordersBySide.findHigherNode(computeKey(position, side), orderId);
         return node != NO_RECORD && SortedIndex.getMajor(node) == computeKey(position, side)
                 ? orders.getRecord(SortedIndex.getValue(node))
@@ -39,14 +39,14 @@ public final class TiedOrders {
         return orderCount;
     }
 
-    synchronized void addOrder(long order, long position) {
+    void addOrder(long order, long position) {
         ordersBySide.addEntry(
                 computeKey(position, OrderRecord.getSide(order)),
                 OrderRecord.ORDER_ID.get(order),
                 orders.getIndex(order));
     }
 
-    synchronized void removeOrder(long order, long position) {
+    void removeOrder(long order, long position) {
         ordersBySide.removeEntry(computeKey(position, OrderRecord.getSide(order)), OrderRecord.ORDER_ID.get(order));
     }
 

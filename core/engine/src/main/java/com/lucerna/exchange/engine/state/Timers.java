@@ -40,7 +40,7 @@ public final class Timers {
     }
 
     /** Replaces the position's dead-man deadline; 0 disarms the timer. */
-    public synchronized void setDeadManDeadline(long position, long deadlineMs) {
+    public void setDeadManDeadline(long position, long deadlineMs) {
         long key = PositionRecord.getSortKey(position);
         if (PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) != 0) {
             ownerByDeadline.removeEntry(PositionRecord.DEAD_MAN_DEADLINE_MS.get(position), key);
@@ -94,7 +94,7 @@ public final class Timers {
     }
 
     /** {@code sparesStops} must be false while the position's dead-man timer is not armed. */
-    public synchronized void setSparesStops(long position, boolean sparesStops) {
+    public void setSparesStops(long position, boolean sparesStops) {
         positions.prepareWrite(position);
         sparingSwitchCount += (sparesStops ? 1 : 0) - PositionRecord.SPARES_STOPS.get(position);
         PositionRecord.SPARES_STOPS.set(position, sparesStops ? 1 : 0);

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.Counter;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -15,21 +14,20 @@ public final class UntriggeredOrders {
     private final Table orders;
     private final Markets markets;
 
-    /** The key is (retry round, order id). Workers change it under its monitor, and never read it. */
+    /** The key is (retry round, order id). */
     private final SortedIndex deferredTriggers;
 
     /** The same orders, under the same monitor. */
     final RetryQueues retryQueues;
 
     /** The untriggered orders that have fills. No order is filled while it is untriggered. */
-    private final Counter untriggeredRemainderCount;
+    private int untriggeredRemainderCount;
 
     UntriggeredOrders(Store store, OpenOrders openOrders, KnownOrders knownOrders, Markets markets, Table treeNodes) {
         this.openOrders = openOrders;
         this.knownOrders = knownOrders;
         this.markets = markets;
         orders = knownOrders.table;
-        untriggeredRemainderCount = new Counter(store);
         deferredTriggers = new SortedIndex(treeNodes);
         retryQueues = new RetryQueues(store, knownOrders);
         tiedOrders = new TiedOrders(orders, treeNodes);
@@ -143,24 +141,22 @@ public final class UntriggeredOrders {
     }
 
     boolean hasUntriggeredRemainder() {
-        return untriggeredRemainderCount.getValue() != 0;
+        return untriggeredRemainderCount != 0;
     }
 
     void indexTrigger(long order, Market market) {
         if (isTied(order)) {
             tiedOrders.addOrder(order, openOrders.getPosition(order));
         }
-        markets.untriggeredOrderCount.addAmount(1);
-        untriggeredRemainderCount.addAmount(Long.signum(OrderRecord.FILLED_LOTS.get(order)));
+        markets.untriggeredOrderCount++;
+        untriggeredRemainderCount += Long.signum(OrderRecord.FILLED_LOTS.get(order));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             market.triggers.addOrder(knownOrders.getExtension(order), orders.getIndex(order));
             market.checkTriggers();
         } else {
-            synchronized (deferredTriggers) {
-                deferredTriggers.addEntry(getRetryRound(order), orderId, orders.getIndex(order));
-                retryQueues.addOrder(order);
-            }
+            deferredTriggers.addEntry(getRetryRound(order), orderId, orders.getIndex(order));
+            retryQueues.addOrder(order);
             market.deferredOrderCount++;
             if (MarketTriggers.isWaiting(knownOrders.getExtension(order))) {
                 market.triggers.addWaitingOrder(knownOrders.getExtension(order), orders.getIndex(order));
@@ -173,16 +169,14 @@ public final class UntriggeredOrders {
         if (isTied(order)) {
             tiedOrders.removeOrder(order, openOrders.getPosition(order));
         }
-        markets.untriggeredOrderCount.addAmount(-1);
-        untriggeredRemainderCount.addAmount(-Long.signum(OrderRecord.FILLED_LOTS.get(order)));
+        markets.untriggeredOrderCount--;
+        untriggeredRemainderCount -= Long.signum(OrderRecord.FILLED_LOTS.get(order));
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (getRetryRound(order) == 0) {
             market.triggers.removeOrder(knownOrders.getExtension(order));
         } else {
-            synchronized (deferredTriggers) {
-                deferredTriggers.removeEntry(getRetryRound(order), orderId);
-                retryQueues.removeOrder(order);
-            }
+            deferredTriggers.removeEntry(getRetryRound(order), orderId);
+            retryQueues.removeOrder(order);
             market.deferredOrderCount--;
             if (MarketTriggers.isWaiting(knownOrders.getExtension(order))) {
                 market.triggers.removeWaitingOrder(knownOrders.getExtension(order));

@@ -120,7 +120,6 @@ public final class VoidedOrders {
         PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, NO_INDEX);
         while (order != NO_RECORD) {
             long nextOrder = openOrders.findNextReduceOnly(order);
-            AccountRecord.REDUCE_ONLY_COUNT.add(openOrders.getAccount(order), -1);
             if (StopSideRecord.ACTIVE_COUNT.get(stops) != 0 && stopSides.findSideOf(order) != NO_RECORD) {
                 openOrders.addToPosition(order);
             }

@@ -41,13 +41,12 @@ import org.agrona.DirectBuffer;
 /** Wires the rules to one state, and runs the steps of a batch. */
 public final class BatchExecutor {
     private final ExchangeState state;
-    final ExecutionContext context;
-    final CommandDispatcher dispatcher;
+    private final ExecutionContext context;
     private final Triggers triggers;
     private final MassCancels massCancels;
     private final Funding funding;
     private final RiskScan riskScan;
-    final Connections connections;
+    private final Connections connections;
     private final ApiKeys keys;
     private final OwnerKeys ownerKeys;
     private final RequestSequencer sequencer;
@@ -63,8 +62,6 @@ public final class BatchExecutor {
     private final SilentGatewaysInputDecoder silentGateways = new SilentGatewaysInputDecoder();
     private final OutageInputDecoder outage = new OutageInputDecoder();
     private final TimedDisconnectInputDecoder timedDisconnect = new TimedDisconnectInputDecoder();
-    private final long[] clockInputs = new long[BatchSteps.CLOCK_INPUT_COUNT];
-
     private int shardId;
     private long previousServedTimeMs;
 
@@ -92,7 +89,7 @@ public final class BatchExecutor {
         ownerKeys = new OwnerKeys(state, context, verifier, keys);
         var administration =
                 new Administration(state, context.events, context.input, verifier, keys, oracle, funding, modes);
-        dispatcher = new CommandDispatcher(
+        CommandDispatcher dispatcher = new CommandDispatcher(
                 state,
                 context.input,
                 context.orders,
@@ -108,8 +105,7 @@ public final class BatchExecutor {
                 context.entryChecks.risk,
                 connections.listenKeys,
                 context.result);
-        sequencer = new RequestSequencer(
-                state, context.input, connections, dispatcher::executeCommand, context.events, context.result);
+        sequencer = new RequestSequencer(state, context.input, connections, dispatcher, context.events, context.result);
     }
 
     public void setKeyListener(KeyListener listener) {
@@ -127,29 +123,12 @@ public final class BatchExecutor {
             long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
         long list = context.input.loadBytes(inputs, offset, length);
         context.events.setOutput(output);
-        boolean hasInputs = context.input.countMessages(list, length) > 0;
-        long firstMessage = readClockInputs(list, hasInputs ? length : 0, clockInputs, 0);
-        beginBatch(position, timeMs, clockInputs, 0);
-        if (hasInputs) {
-            executeInputs(firstMessage, list + length);
-        }
-        finishBatch(length);
-        state.knownOrders.forgetClosedOrders(length, RuleClocks.getServiceMs(state.global), /* worker= */ null);
-        state.positionSweeper.sweepSlice(length);
-    }
-
-    /** Moves the global record to a batch with these {@link #readClockInputs clock inputs}. In a view nothing else changes. */
-    void advanceBatch(long position, long timeMs, long[] values, int offset) {
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
-        RuleClocks.advanceClocks(state, timeMs, values[offset], values[offset + 1], values[offset + 2]);
-        previousServedTimeMs = OutageGrace.recordService(state);
-    }
-
-    /** Runs the steps before the inputs. {@code WindowScanner} must know each condition under which one emits or changes an order. */
-    void beginBatch(long position, long timeMs, long[] values, int offset) {
+        boolean hasInputs = context.input.countMessages(list, length) > 0;
         boolean wasInGracePeriod = OutageGrace.isActive(state);
-        advanceBatch(position, timeMs, values, offset);
+        advanceClocks(timeMs, list + MessageList.LENGTH_BYTES, hasInputs ? list + length : list);
+        previousServedTimeMs = OutageGrace.recordService(state);
         if (wasInGracePeriod && !OutageGrace.isActive(state) && state.getRules().waitsForPricesAfterOutage()) {
             triggers.beginRetryRound();
         }
@@ -161,10 +140,9 @@ public final class BatchExecutor {
         funding.applyScheduledFunding();
         massCancels.fireDueTimers();
         context.isolatedMargin.releaseChangedAccounts();
-    }
-
-    /** Runs the steps after the inputs. No command of a parallel window may give work to one that emits or changes an account. */
-    void finishBatch(int length) {
+        if (hasInputs) {
+            executeInputs(list + MessageList.LENGTH_BYTES, list + length);
+        }
         // An order that was accepted earlier may still trigger.
         state.hasMemoryPressure = false;
         context.remover.removeDueOrders(length);
@@ -175,7 +153,9 @@ public final class BatchExecutor {
         riskScan.runSlice();
         context.isolatedMargin.releaseDueAccounts();
         state.sessions.silent.clearGateways();
+        state.knownOrders.forgetClosedOrders(length);
         state.idempotency.freeExpiredEntries(length);
+        state.positionSweeper.sweepSlice(length);
         context.counters.publishSums();
         context.events.flushRecords();
         keys.reportChanges();
@@ -200,33 +180,23 @@ public final class BatchExecutor {
                 || context.isolatedMargin.hasDueReleases();
     }
 
-    /** Returns the number of commands that {@link #executeBatch} has handled. */
-    public long getHandledCount() {
-        return sequencer.getHandledCount();
-    }
-
     public long getNextDeadlineMs() {
         return RuleClocks.getNextDeadlineMs(state);
     }
 
-    /** Stores the steady time and the two clock offsets that start a well-framed list, with 0 for an absent one, and returns the next message. */
-    long readClockInputs(long list, int length, long[] values, int offset) {
-        long message = list + MessageList.LENGTH_BYTES;
-        boolean hasSteadyTime = startsWith(message, list + length, SteadyTimeInputDecoder.TEMPLATE_ID);
-        values[offset] =
-                hasSteadyTime ? context.input.wrapDecoder(steadyTime, message).steadyTimeMs() : 0;
-        message = hasSteadyTime ? WireFields.getNextMessage(message) : message;
-        boolean hasClock = startsWith(message, list + length, ClockInputDecoder.TEMPLATE_ID);
-        values[offset + 1] =
-                hasClock ? context.input.wrapDecoder(clock, message).earliestOffsetMs() : 0;
-        values[offset + 2] = hasClock ? clock.latestOffsetMs() : 0;
-        return hasClock ? WireFields.getNextMessage(message) : message;
-    }
-
-    private boolean startsWith(long message, long endMessage, int templateId) {
-        return message < endMessage
-                && WireFields.TEMPLATE_ID.get(message) == templateId
-                && classifyInput(message) == templateId;
+    private void advanceClocks(long timeMs, long firstMessage, long endMessage) {
+        long message = firstMessage;
+        long steadyMs = 0;
+        if (message < endMessage && classifyInput(message) == SteadyTimeInputDecoder.TEMPLATE_ID) {
+            steadyMs = context.input.wrapDecoder(steadyTime, message).steadyTimeMs();
+            message = WireFields.getNextMessage(message);
+        }
+        if (message < endMessage && classifyInput(message) == ClockInputDecoder.TEMPLATE_ID) {
+            context.input.wrapDecoder(clock, message);
+            RuleClocks.advanceClocks(state, timeMs, steadyMs, clock.earliestOffsetMs(), clock.latestOffsetMs());
+        } else {
+            RuleClocks.advanceClocks(state, timeMs, steadyMs, 0, 0);
+        }
     }
 
     private int classifyInput(long message) {
@@ -268,10 +238,12 @@ public final class BatchExecutor {
             case TimedDisconnectInputDecoder.TEMPLATE_ID -> {
                 connections.disconnectSession(context.input.wrapDecoder(timedDisconnect, message));
                 massCancels.fireDueTimers();
+                context.isolatedMargin.releaseChangedAccounts();
             }
             case AbsenceInputDecoder.TEMPLATE_ID -> {
                 connections.recordAbsence(context.input.wrapDecoder(absence, message));
                 massCancels.fireDueTimers();
+                context.isolatedMargin.releaseChangedAccounts();
             }
             case OutageInputDecoder.TEMPLATE_ID ->
                 OutageGrace.recordOutage(
@@ -293,6 +265,7 @@ public final class BatchExecutor {
                 context.input.wrapDecoder(timedShardLost, message);
                 connections.endSessionsOfShard(timedShardLost.shardId(), Math.max(0, timedShardLost.elapsedMs()));
                 massCancels.fireDueTimers();
+                context.isolatedMargin.releaseChangedAccounts();
                 LegacyGatewayLoss.recordShardLoss(state);
             }
             default -> {}

@@ -43,10 +43,7 @@ import org.agrona.UnsafeApi;
  * <p>It changes no value, so a wrong guess costs time and nothing else. It runs before validation: every value from the input
  * is range-checked, and index 0 of each table is a readable zero record, which keeps the loops free of branches.
  */
-public final class InputPrefetcher {
-    /** The most commands that {@link #prefetchGroup} takes. */
-    public static final int MAX_GROUP_SIZE = 256;
-
+final class InputPrefetcher {
     /** About 100 KiB of cache lines: enough to hide the latency of each stage, and well within the L2 cache. */
     private static final int WINDOW_COMMAND_COUNT = 128;
 
@@ -75,7 +72,7 @@ public final class InputPrefetcher {
     private final KnownOrders knownOrders;
     private final long ordersAddress;
     private final MakerPrefetcher makers;
-    private final Prefetcher prefetcher;
+    private final Prefetcher prefetcher = new Prefetcher();
 
     // The addresses of four lists of entries, and of their ends.
     private final long frames;
@@ -100,11 +97,6 @@ public final class InputPrefetcher {
         this::prefetchTails
     };
 
-    /** The stages for commands whose positions and orders are known. */
-    private final Runnable[] groupStages = {
-        this::prefetchKnownTargets, this::prefetchNewOrdersOfGroup, this::prefetchNeighbours, this::prefetchTails
-    };
-
     /** A direct-mapped set of frame fingerprints. */
     private final char[] recentFrames = new char[1 << RECENT_FRAME_BITS];
 
@@ -116,12 +108,9 @@ public final class InputPrefetcher {
         markets = state.markets;
         knownOrders = state.knownOrders;
         ordersAddress = knownOrders.table.getAddress();
-
+        makers = new MakerPrefetcher(state);
         long listBytes = (long) CAPACITY * ENTRY_BYTES + BitUtil.CACHE_LINE_LENGTH;
-        Region lists = state.store.createRegion("prefetch window", 5 * listBytes);
-        prefetcher =
-                state.isView() ? new Prefetcher(knownOrders.table, lists.appendBytes(listBytes)) : new Prefetcher();
-        makers = new MakerPrefetcher(state, prefetcher);
+        Region lists = state.store.createRegion("prefetch window", 4 * listBytes);
         frames = lists.appendBytes(listBytes);
         places = lists.appendBytes(listBytes);
         cancels = lists.appendBytes(listBytes);
@@ -138,57 +127,6 @@ public final class InputPrefetcher {
             makers.finishWalks(MAX_EXTRA_MAKER_STAGE_COUNT);
         }
         return nextInput;
-    }
-
-    /** Starts a group of commands of a parallel window. */
-    public void beginGroup() {
-        placesEnd = places;
-        cancelsEnd = cancels;
-        amendsEnd = amends;
-    }
-
-    public void addPlacement(long message, long position) {
-        TARGET.set(placesEnd, position);
-        placesEnd = appendEntry(placesEnd, message, NO_RECORD, 1);
-    }
-
-    public void addCancel(long order) {
-        TARGET.set(cancelsEnd, order);
-        cancelsEnd += ENTRY_BYTES;
-    }
-
-    public void addAmend(long message, long order) {
-        TARGET.set(amendsEnd, order);
-        amendsEnd = appendEntry(amendsEnd, message, NO_RECORD, 1);
-    }
-
-    /** Prefetches what the group's commands touch in their markets. */
-    public void prefetchGroup() {
-        for (Runnable stage : groupStages) {
-            stage.run();
-        }
-        makers.finishWalks(MAX_EXTRA_MAKER_STAGE_COUNT);
-    }
-
-    private void prefetchKnownTargets() {
-        for (long entry = cancels; entry < cancelsEnd; entry += ENTRY_BYTES) {
-            OrderRecord.prefetchBothLines(TARGET.get(entry));
-        }
-        for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
-            OrderRecord.prefetchBothLines(TARGET.get(entry));
-        }
-        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
-            Prefetcher.touchRecord(TARGET.get(entry));
-        }
-        prefetchPlacementLevels();
-    }
-
-    private void prefetchNewOrdersOfGroup() {
-        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
-            OrderRecord.prefetchBothLines(knownOrders.table.peekAllocation((int) (entry - places) / ENTRY_BYTES));
-            markets.prefetchLevelTail(prefetcher, LEVEL_ID.get(entry));
-        }
-        addTakers();
     }
 
     private long collectCommands(long firstInput, long endAddress) {
@@ -254,10 +192,6 @@ public final class InputPrefetcher {
         }
         prefetchIndexSlots(cancels, cancelsEnd);
         prefetchIndexSlots(amends, amendsEnd);
-        prefetchPlacementLevels();
-    }
-
-    private void prefetchPlacementLevels() {
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
             long message = MESSAGE.get(entry);
             prefetchRestLevel(entry, BookSide.getBookId(getMarketId(message), getSide(message)), (int)
@@ -292,7 +226,7 @@ public final class InputPrefetcher {
         StoredResults results = sessions.results;
         for (long entry = frames; entry < framesEnd; entry += ENTRY_BYTES) {
             long session = SESSION.get(entry);
-            Prefetcher.touchRecord(accounts.getStoredAccount(SessionRecord.ACCOUNT_ID.get(session)));
+            Prefetcher.touchRecord(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
             results.prefetchLines(
                     session, WireFields.getConfirmedSequence(MESSAGE.get(entry)), COMMAND_COUNT.get(entry));
         }
@@ -304,11 +238,11 @@ public final class InputPrefetcher {
     private void prefetchDirectories() {
 
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
-            long account = accounts.getStoredAccount(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)));
+            long account = accounts.getAccount(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)));
             TARGET.set(entry, account);
             AccountRecord.prefetchBothLines(account);
             PositionDirectories.prefetchSlot(account, getMarketId(MESSAGE.get(entry)));
-            markets.prefetchLevelTail(prefetcher, LEVEL_ID.get(entry));
+            markets.prefetchLevelTail(LEVEL_ID.get(entry));
         }
         followIdChains(cancels, cancelsEnd);
         followIdChains(amends, amendsEnd);
@@ -346,16 +280,10 @@ public final class InputPrefetcher {
             knownOrders.orderById.prefetchBucket(GlobalRecord.LAST_ORDER_ID.get(global) + i);
         }
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
-            if (WireFields.hasText(MESSAGE.get(entry))) {
+            long message = MESSAGE.get(entry);
+            if (WireFields.hasText(message)) {
                 prefetcher.touchLine(getClientIdSlot(entry));
             }
-        }
-        addTakers();
-    }
-
-    private void addTakers() {
-        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
-            long message = MESSAGE.get(entry);
             int attributes = OrderRecord.packAttributes(0, 0, WireFields.FLAGS.get(message), 0);
             Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
             if (market == null) {
@@ -377,7 +305,7 @@ public final class InputPrefetcher {
         for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
             long order = TARGET.get(entry);
             prefetchBookRemoval(order);
-            AccountRecord.prefetchBothLines(prefetcher, accounts.getStoredAccount(OrderRecord.ACCOUNT_ID.get(order)));
+            AccountRecord.prefetchBothLines(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)));
             int priceTicks = (int) WireFields.AMEND_PRICE_TICKS.get(MESSAGE.get(entry));
             prefetchRestLevel(
                     entry,
@@ -387,13 +315,13 @@ public final class InputPrefetcher {
         for (long entry = cancels; entry < cancelsEnd; entry += ENTRY_BYTES) {
             long order = TARGET.get(entry);
             prefetchBookRemoval(order);
-            PositionRecord.ORDERS.prefetchNeighbours(prefetcher, ordersAddress, order);
+            PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, order);
         }
     }
 
     private void prefetchBookRemoval(long order) {
         Prefetcher.touchRecord(accounts.getPositionAt(OrderRecord.POSITION.get(order)));
-        markets.prefetchBookRemoval(prefetcher, order);
+        markets.prefetchBookRemoval(order);
     }
 
     private void prefetchRestLevel(long entry, int bookId, int priceTicks) {
@@ -406,12 +334,10 @@ public final class InputPrefetcher {
         makers.advanceTakers();
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
             PositionRecord.ORDERS.prefetchTail(
-                    prefetcher,
-                    ordersAddress,
-                    PositionRecord.getSideBlock(TARGET.get(entry), getSide(MESSAGE.get(entry))));
+                    ordersAddress, PositionRecord.getSideBlock(TARGET.get(entry), getSide(MESSAGE.get(entry))));
         }
         for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
-            markets.prefetchLevelTail(prefetcher, LEVEL_ID.get(entry));
+            markets.prefetchLevelTail(LEVEL_ID.get(entry));
         }
     }
 

@@ -22,8 +22,8 @@ import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** Executes each request of a session at most once and in order, and answers resends from the stored results. */
-public final class RequestSequencer {
-    public static final long MAX_FIRST_SEQUENCE = 1L << 62;
+final class RequestSequencer {
+    private static final long MAX_FIRST_SEQUENCE = 1L << 62;
 
     private final ExchangeState state;
     private final long global;
@@ -31,19 +31,17 @@ public final class RequestSequencer {
     private final StoredResults results;
     private final InputBuffer input;
     private final Connections connections;
-    private final CommandHandler dispatcher;
+    private final CommandDispatcher dispatcher;
     private final EventWriter events;
     private final CommandResult result;
     private final RequestsIgnoredOutputEncoder ignoredOutput = new RequestsIgnoredOutputEncoder();
     private final ResultEncoder missingResult = new ResultEncoder();
 
-    private long handledCount;
-
     RequestSequencer(
             ExchangeState state,
             InputBuffer input,
             Connections connections,
-            CommandHandler dispatcher,
+            CommandDispatcher dispatcher,
             EventWriter events,
             CommandResult result) {
         this.state = state;
@@ -57,13 +55,8 @@ public final class RequestSequencer {
         this.input = input;
     }
 
-    /** Returns the number of commands in the frames that were not ignored. */
-    long getHandledCount() {
-        return handledCount;
-    }
-
     /** Handles a well-formed RequestsInput. */
-    public void handleRequests(long frame, int shardId) {
+    void handleRequests(long frame, int shardId) {
         int commandCount = input.countNestedMessages(frame);
         int connectionId = WireFields.CONNECTION_ID.get(frame);
         long session = connections.findConnectedSession(WireFields.SESSION_ID.get(frame), connectionId);
@@ -78,7 +71,6 @@ public final class RequestSequencer {
                     .reason(ignoreReason);
             return;
         }
-        handledCount += commandCount;
         sessions.table.prepareWrite(session);
         long confirmedSequence = getConfirmedSequence(frame, session);
         results.discardResults(session, results.countResultsUpTo(session, confirmedSequence));

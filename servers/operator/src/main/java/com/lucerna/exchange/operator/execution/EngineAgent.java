@@ -53,10 +53,8 @@ public final class EngineAgent implements Agent {
     private final Counter skippedSnapshots;
     private final Gauge stateBytes;
     private final Gauge restingOrders;
-    private final Gauge parallelCommands;
     private @Nullable StateMachine machine;
     private volatile @Nullable Engine sharedEngine;
-    private int threadCount = 1;
     private long executedIndex;
     private long nextGaugeUpdateNs;
     private boolean areGaugesStale;
@@ -73,14 +71,7 @@ public final class EngineAgent implements Agent {
         skippedSnapshots = metrics.createCounter("skipped_snapshots", "Epochs that ended during the last snapshot");
         stateBytes = metrics.createGauge("state_bytes", "Size of the engine's live records and indexes");
         restingOrders = metrics.createGauge("resting_orders", "Orders that rest in all books");
-        parallelCommands = metrics.createGauge(
-                "parallel_commands", "Commands that the loaded engine has executed on several threads");
         nextGaugeUpdateNs = clock.nanoTime();
-    }
-
-    /** See {@link Engine#setThreadCount}. It must precede the start of the agent. */
-    public void setThreadCount(int count) {
-        threadCount = count;
     }
 
     @Override
@@ -271,14 +262,11 @@ public final class EngineAgent implements Agent {
             areGaugesStale = false;
             stateBytes.setValue(machine.getEngine().getStateBytes());
             restingOrders.setValue(machine.getEngine().getRestingOrderCount());
-            parallelCommands.setValue(machine.getEngine().getWindowStatistics().getParallelCount());
         }
     }
 
     private void replaceMachine(@Nullable StateMachine replacement) {
-        if (replacement != null) {
-            replacement.getEngine().setThreadCount(threadCount);
-        }
+        if (replacement != null) {}
         sharedEngine = replacement == null ? null : replacement.getEngine();
         if (machine != null) {
             machine.close();

@@ -2,8 +2,6 @@ package com.lucerna.exchange.operator.settings;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
-import com.lucerna.exchange.engine.Engine;
-
 /**
  * The tunable settings of an operator: the {@code [operator]} table of {@code settings.toml}.
  *
@@ -22,9 +20,6 @@ import com.lucerna.exchange.engine.Engine;
  * @param handoffTimeoutMs the time from SEAL to ABORT, beyond its lag at SEAL, if the new cluster does not report
  * @param handoffMaxLagMs the highest lag of the new cluster at which the old one logs SEAL
  * @param maxStateBytes the memory of the engine's state at which new orders are refused; 0 derives it from the machine
- * @param engineThreadCount the threads that execute a long backlog. Eight gain up to 1.75 times on synthetic mixes and idle CPUs, but
- *     nothing on a recorded log, and their compilation delays a restart. Raise it only where {@code lucerna replay --threads} shows a
- *     gain on the deployment's own log (journal/restarts.md)
  */
 public record OperatorSettings(
         int pipelineSlotCount,
@@ -41,19 +36,18 @@ public record OperatorSettings(
         int outvoteRetryMs,
         int handoffTimeoutMs,
         int handoffMaxLagMs,
-        long maxStateBytes,
-        int engineThreadCount) {
+        long maxStateBytes) {
     /** Leaves time for a failover after an abort, within the gap of 1 s that an upgrade may cause. */
     public static final int MAX_HANDOFF_TIMEOUT_MS = 500;
 
     public static final OperatorSettings DEFAULT = new OperatorSettings(
             8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000, 3000, 60_000, 250,
-            250, 0, 1);
+            250, 0);
 
     /** The default timeouts with small buffers, for many operators in one process. */
     public static final OperatorSettings SMALL = new OperatorSettings(
             256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 32 << 10, 5000, 3000, 10_000, 250,
-            250, 1L << 32, 1);
+            250, 1L << 32);
 
     public OperatorSettings {
         checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64, 1 << 20);
@@ -70,7 +64,6 @@ public record OperatorSettings(
         checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);
         checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, MAX_HANDOFF_TIMEOUT_MS);
         checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
-        checkRange("engine_thread_count", engineThreadCount, 1, Engine.MAX_THREAD_COUNT);
         if (maxStateBytes != 0) {
             checkRange("max_state_bytes", maxStateBytes, 1 << 20, 1L << 50);
         }
@@ -92,8 +85,7 @@ public record OperatorSettings(
                 outvoteRetryMs,
                 handoffTimeoutMs,
                 handoffMaxLagMs,
-                byteCount,
-                engineThreadCount);
+                byteCount);
     }
 
     private static void checkPowerOfTwo(String name, int value, int minimum, int maximum) {

@@ -25,7 +25,7 @@ class StateMemoryTest {
     @AutoClose
     private final LeaderFixture fixture = new LeaderFixture(new OperatorSettings(
             256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 32 << 10, 5000, 3000, 10_000, 250,
-            250, 1 << 20, 1));
+            250, 1 << 20));
 
     private int accountCount;
 

@@ -16,7 +16,6 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.engine.state.WindowWorker;
 import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 
@@ -157,10 +156,6 @@ public final class IsolatedMargin {
     /** Must follow each command, each other input and the timers. */
     public void releaseChangedAccounts() {
         if (settings.isEmpty()) {
-            return;
-        }
-        WindowWorker worker = accounts.findWorker();
-        if (worker != null && !worker.isExclusive()) {
             return;
         }
         for (int isolatedId; (isolatedId = settings.changedIds.findIdFrom(0)) != IdSet.NO_ID; ) {

@@ -2,10 +2,8 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Markets;
@@ -18,8 +16,6 @@ public final class MakerPrefetcher {
     /** Further takers get no walk. */
     private static final int MAX_TAKER_COUNT = 512;
 
-    private final Prefetcher prefetcher;
-    private final AccountState accounts;
     private final Markets markets;
     private final OpenOrders openOrders;
     private final SequentialIdIndex orderById;
@@ -37,12 +33,6 @@ public final class MakerPrefetcher {
     private int takerCount;
 
     public MakerPrefetcher(ExchangeState state) {
-        this(state, new Prefetcher());
-    }
-
-    public MakerPrefetcher(ExchangeState state, Prefetcher prefetcher) {
-        this.prefetcher = prefetcher;
-        accounts = state.accounts;
         markets = state.markets;
         openOrders = state.openOrders;
         orderById = state.knownOrders.orderById;
@@ -117,11 +107,9 @@ public final class MakerPrefetcher {
     }
 
     private void prefetchFill(long maker) {
-        AccountRecord.prefetchBothLines(prefetcher, accounts.getStoredAccount(OrderRecord.ACCOUNT_ID.get(maker)));
+        AccountRecord.prefetchBothLines(openOrders.getAccount(maker));
         PositionRecord.prefetchBothLines(openOrders.getPosition(maker));
-        if (!prefetcher.isConcurrent()) {
-            orderById.prefetchBucket(OrderRecord.ORDER_ID.get(maker));
-        }
-        PositionRecord.ORDERS.prefetchNeighbours(prefetcher, ordersAddress, maker);
+        orderById.prefetchBucket(OrderRecord.ORDER_ID.get(maker));
+        PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, maker);
     }
 }

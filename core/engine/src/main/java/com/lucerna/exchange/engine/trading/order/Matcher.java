@@ -255,8 +255,6 @@ public final class Matcher {
     }
 
     private @Nullable OrderReason takeStep(long taker, long maker, Market market) {
-        // In a parallel window this waits until no earlier command can read the maker's position.
-        openOrders.getAccount(maker);
         if (openOrders.isVoidedOrExpired(maker, RuleClocks.getLatestMs(global))) {
             remover.removeVoidedOrExpired(maker, market);
             return null;

@@ -21,7 +21,6 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.engine.state.WindowWorker;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
@@ -119,9 +118,7 @@ public final class OrderCommands {
             if (clientOrderId == NO_RECORD) {
                 return ResultCode.INVALID_CLIENT_ORDER_ID;
             }
-            // A parallel window admits no duplicate.
-            long knownOrder =
-                    accounts.findWorker() == null ? knownOrders.findByClientId(accountId, clientOrderId) : NO_RECORD;
+            long knownOrder = knownOrders.findByClientId(accountId, clientOrderId);
             if (knownOrder != NO_RECORD) {
                 return describeDuplicate(message, accountId, knownOrder);
             }
@@ -324,11 +321,8 @@ public final class OrderCommands {
     }
 
     private long findChangeableOrder(int accountId, long message) {
-        WindowWorker worker = accounts.findWorker();
-        long order =
-                worker == null ? findKnownOrder(knownOrders, input, accountId, message) : worker.findSelectedOrder();
+        long order = findKnownOrder(knownOrders, input, accountId, message);
         boolean isChangeable = order != NO_RECORD
-                && knownOrders.getHolderId(order) == accountId
                 && OrderRecord.isOpen(order)
                 && !openOrders.isVoidedOrExpired(order, RuleClocks.getEarliestMs(global));
         return isChangeable ? order : NO_RECORD;

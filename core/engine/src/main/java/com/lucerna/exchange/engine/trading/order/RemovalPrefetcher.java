@@ -15,7 +15,6 @@ final class RemovalPrefetcher {
 
     private final ExchangeState state;
     private final Table orders;
-    private final Prefetcher prefetcher = new Prefetcher();
 
     private final long[] sideBlocks = new long[MAX_SIDE_COUNT];
     private final long[] cursors = new long[MAX_SIDE_COUNT];
@@ -50,7 +49,7 @@ final class RemovalPrefetcher {
             }
         }
         for (int i = 0; i < orderCount; i++) {
-            state.markets.prefetchBookRemoval(prefetcher, group[i]);
+            state.markets.prefetchBookRemoval(group[i]);
             OrderRecord.prefetchBothLines(group[i]);
             state.knownOrders.orderById.prefetchBucket(OrderRecord.ORDER_ID.get(group[i]));
         }

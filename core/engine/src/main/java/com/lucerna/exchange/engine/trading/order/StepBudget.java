@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading.order;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.WindowWorker;
 
 /** Bounds the match steps, and so the time and the output, of one batch. Short orders are free and always allowed. */
 public final class StepBudget {
@@ -32,10 +31,6 @@ public final class StepBudget {
     // The last result of sumSteps, which holds until the next charge.
     private int summedAccountId = NO_ACCOUNT;
     private int summedStepCount;
-    /** The instance that has the charges: this one, or the one that all workers of parallel windows use in turn. */
-    private StepBudget charges = this;
-    /** Identifies the batch of a window that the charges belong to. */
-    private long batchNumber;
 
     public StepBudget(ExchangeState state) {
         this.state = state;
@@ -47,24 +42,6 @@ public final class StepBudget {
         extraRemovalCount = 0;
         quoteRemovalCount = 0;
         summedAccountId = NO_ACCOUNT;
-    }
-
-    /** Makes this the budget of a worker. */
-    public void shareCharges(StepBudget sharedBudget) {
-        charges = sharedBudget;
-    }
-
-    /** Only long orders get here, so only they wait for the earlier commands of a window. */
-    private StepBudget claimCharges() {
-        WindowWorker worker = state.accounts.findWorker();
-        if (worker != null) {
-            long number = worker.awaitStepBudget();
-            if (charges.batchNumber != number) {
-                charges.batchNumber = number;
-                charges.resetBudget();
-            }
-        }
-        return charges;
     }
 
     /** Returns whether an order may remove one more lapsed order beyond its step limit, and counts that removal. */
@@ -84,16 +61,15 @@ public final class StepBudget {
         if (count <= FREE_ORDER_STEPS || !state.getRules().limitsQuoteRemovals()) {
             return true;
         }
-        StepBudget batch = claimCharges();
-        boolean hasBudget = batch.quoteRemovalCount < BATCH_QUOTE_REMOVALS;
-        batch.quoteRemovalCount += hasBudget ? count : 0;
+        boolean hasBudget = quoteRemovalCount < BATCH_QUOTE_REMOVALS;
+        quoteRemovalCount += hasBudget ? count : 0;
         return hasBudget;
     }
 
     /** Returns whether the account's order may take another step after {@code stepCount}. */
     boolean allowsStep(int accountId, int attributes, int stepCount) {
         return stepCount < FREE_ORDER_STEPS
-                || (stepCount < MAX_ORDER_STEPS && claimCharges().hasBudget(accountId, getBatchSteps(attributes)));
+                || (stepCount < MAX_ORDER_STEPS && hasBudget(accountId, getBatchSteps(attributes)));
     }
 
     boolean allowsStep(OrderRequest request, int stepCount) {
@@ -108,7 +84,7 @@ public final class StepBudget {
 
     void chargeOrder(int accountId, int stepCount) {
         if (stepCount > FREE_ORDER_STEPS && state.getRules().chargesStepsByAccount()) {
-            claimCharges().addCharge(accountId, stepCount);
+            addCharge(accountId, stepCount);
         }
     }
 

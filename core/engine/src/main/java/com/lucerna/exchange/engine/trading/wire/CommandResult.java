@@ -65,16 +65,6 @@ public final class CommandResult {
         ResultRecord.ORDER_ID.set(record, orderId);
     }
 
-    /** Takes what a command has written to another record, with its result code. */
-    public void copyOutcome(long source) {
-        ResultRecord.ORDER_ID.set(record, ResultRecord.ORDER_ID.get(source));
-        ResultRecord.VALUE.set(record, ResultRecord.VALUE.get(source));
-        ResultRecord.FILLED_LOTS.set(record, ResultRecord.FILLED_LOTS.get(source));
-        ResultRecord.REMAINING_LOTS.set(record, ResultRecord.REMAINING_LOTS.get(source));
-        ResultRecord.CODE.set(record, ResultRecord.CODE.get(source));
-        ResultRecord.STATUS.set(record, ResultRecord.STATUS.get(source));
-    }
-
     public long getOrderId() {
         return ResultRecord.ORDER_ID.get(record);
     }

@@ -84,7 +84,7 @@ public final class EventWriter {
     private final ExchangeState state;
     private final ExecutionCounters counters;
     private final long global;
-    private final AccountState accounts;
+    private final long accountsAddress;
     private final long bufferAddress;
     private final long flushAddress;
     private final UnsafeBuffer buffer;
@@ -112,7 +112,7 @@ public final class EventWriter {
         global = state.global;
         accountTable = state.accounts.table;
         settings = state.marginSettings;
-        accounts = state.accounts;
+        accountsAddress = accountTable.getAddress();
         bufferAddress = state.store.createRegion("output buffer", BUFFER_BYTES).appendBytes(BUFFER_BYTES);
         flushAddress = bufferAddress + FLUSH_THRESHOLD_BYTES;
         endAddress = bufferAddress;
@@ -131,11 +131,6 @@ public final class EventWriter {
                     - Messages.HEADER_BYTES;
             resultHeader = UnsafeApi.getInt(bufferAddress);
         }
-    }
-
-    /** Returns the length that the output will have after a flush, if no message needs a downgrade. */
-    public int getOutputLength() {
-        return output.getLength() + (int) (endAddress - bufferAddress);
     }
 
     /** Passes the buffered records to the output. It must end each batch. */
@@ -213,14 +208,14 @@ public final class EventWriter {
     /** Also records the event's time in the order, for queries. */
     public void emitOrderEvent(long order, int status, OrderReason reason) {
         if (reason != OrderReason.PLACED) {
-            state.lastOrderEvents.recordUpdate(order, status, GlobalRecord.TIME_MS.get(global));
+            state.lastOrderEvents.recordUpdate(order, status);
         }
         long extension = state.knownOrders.getExtension(order);
         int accountId = settings.recordChange(OrderRecord.ACCOUNT_ID.get(order));
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
         int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
-        long sequence = takeAccountSequence(accounts.getAccount(accountId));
+        long sequence = takeAccountSequence(AccountState.getAccount(accountsAddress, accountId));
         boolean hasStopTerms = OrderExtensionRecord.hasStopTerms(extension);
         boolean hasExtremePrice = messageVersion >= EXTREME_PRICE_VERSION;
         int stopLength = hasExtremePrice ? OrderEventEncoder.BLOCK_LENGTH : EARLIER_STOP_LENGTH;
@@ -278,10 +273,9 @@ public final class EventWriter {
 
     public void emitFillEvent(
             Trade trade, long position, int side, FillKind kind, long orderId, long fee, long realizedPnl) {
-
         int accountId = settings.recordChange(PositionRecord.ACCOUNT_ID.get(position));
         boolean hasSettings = settings.hasSettings(accountId);
-        long account = accounts.getAccount(accountId);
+        long account = AccountState.getAccount(accountsAddress, accountId);
         long sequence = takeAccountSequence(account);
         long block = appendMessage(
                 hasSettings ? FILL_EVENT_HEADER : SHORT_FILL_HEADER,

@@ -14,10 +14,8 @@ import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.protocol.QuoteLimits;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
@@ -46,32 +44,22 @@ public final class InputBuffer {
     private final ExchangeState state;
     private final Region region;
     private final long clientOrderId;
-    private final long copyAddress;
-    /** The start of {@link #bytes}. */
-    private long address;
-
+    private final long address;
     private final UnsafeBuffer bytes = new UnsafeBuffer(0, 0);
-    private final MassQuoteDecoder massQuote = new MassQuoteDecoder();
 
     public InputBuffer(ExchangeState state) {
         this.state = state;
         region = state.store.createRegion("input buffer", 1L << Integer.SIZE);
         clientOrderId = region.appendBytes(SLACK_BYTES);
-        copyAddress = region.appendBytes(SLACK_BYTES);
+        address = region.appendBytes(SLACK_BYTES);
     }
 
     /** Copies the source range, and returns the address of the copy. */
     public long loadBytes(DirectBuffer source, int offset, int length) {
         region.ensureUsed(2L * SLACK_BYTES + length);
-        wrapBytes(copyAddress, length);
+        bytes.wrap(address, length);
         source.getBytes(offset, bytes, 0, length);
         return address;
-    }
-
-    /** Makes the messages that another instance has loaded the ones to read. */
-    public void wrapBytes(long loadedAddress, int length) {
-        address = loadedAddress;
-        bytes.wrap(address, length);
     }
 
     /** Returns the template id of a message that is well formed under the rules in force, or {@link #MALFORMED}. */
@@ -130,16 +118,6 @@ public final class InputBuffer {
             messageCount++;
         }
         return message == end ? messageCount : -1;
-    }
-
-    /** Returns the number of levels on both sides of a well-formed mass quote, or -1 if a side has too many. */
-    public int countQuoteLevels(long message) {
-        MassQuoteDecoder.BidsDecoder bids = wrapDecoder(massQuote, message).bids();
-        while (bids.hasNext()) {
-            bids.next();
-        }
-        int askCount = massQuote.asks().count();
-        return Math.max(bids.count(), askCount) > QuoteLimits.MAX_LEVELS ? -1 : bids.count() + askCount;
     }
 
     /** Like {@link #countMessages}, for the Bytes field that ends a well-formed message. */

@@ -95,17 +95,6 @@ public final class WireFields {
         return message + BLOCK + BLOCK_LENGTH.get(message);
     }
 
-    /** Returns whether the ShortTexts that follow the blocks of two messages are equal. */
-    public static boolean haveEqualText(long message, long otherMessage) {
-        long text = getTail(message);
-        long otherText = getTail(otherMessage);
-        int difference = 0;
-        for (int i = UnsafeApi.getByte(text) & 0xFF; i >= 0; i--) {
-            difference |= UnsafeApi.getByte(text + i) ^ UnsafeApi.getByte(otherText + i);
-        }
-        return difference == 0;
-    }
-
     /** Returns whether the ShortText that follows the block has any bytes. */
     public static boolean hasText(long message) {
         return UnsafeApi.getByte(getTail(message)) != 0;
