@@ -42,7 +42,9 @@ class MemoryBudgetTest {
 
     @Test
     void grantsTheAllowanceWhileEvictedConnectionsHoldTheWholeLimit() {
-        while (openAllocation("filler").tryReserve(2 * ALLOWANCE_BYTES)) {}
+        for (Allocation filler; (filler = openAllocation("filler")).tryReserve(2 * ALLOWANCE_BYTES); ) {
+            filler.evict("a test");
+        }
 
         assertThat(budget.getUsedBytes()).isEqualTo(budget.getLimitBytes());
         assertThat(openAllocation("trader").tryReserve(ALLOWANCE_BYTES)).isTrue();
