@@ -85,7 +85,7 @@ const dropReplies = (pattern, method) =>
 const countOrders = (price) => page.locator("#orders tr", { hasText: price }).count();
 
 before(async () => {
-  await deployment.run("init", "--base-port", 0, "--epoch-s", 3, "--faucet");
+  await deployment.run("init", "--base-port", 0, "--epoch-s", 3, "--faucet", "--gateways=127.0.0.1,127.0.0.1");
   await deployment.run("cluster", "up");
   maker = await deployment.createAccount("read,trade,oracle");
   await deployment.run("wallet", "--account", maker.account, "--fund", 10_000);

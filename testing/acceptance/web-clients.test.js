@@ -8,7 +8,7 @@ import { Deployment, ROOT, createTemporaryDirectory } from "./deployment.js";
 
 async function runScenarios(context, fileName) {
   const deployment = new Deployment(createTemporaryDirectory());
-  await deployment.run("init", "--base-port", 0, "--epoch-s", 3, "--faucet");
+  await deployment.run("init", "--base-port", 0, "--epoch-s", 3, "--faucet", "--gateways=127.0.0.1,127.0.0.1");
   context.after(() => deployment.close());
   const env = {
     ...process.env,

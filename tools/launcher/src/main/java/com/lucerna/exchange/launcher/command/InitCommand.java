@@ -37,8 +37,12 @@ public final class InitCommand implements Subcommand, Runnable {
     @Option(names = "--operators", split = ",", paramLabel = "HOST", description = "The hosts of 3 to 5 operators.")
     private List<String> operatorHosts = Collections.nCopies(3, DeploymentPlan.LOOPBACK);
 
-    @Option(names = "--gateways", split = ",", paramLabel = "HOST", description = "One host for each gateway.")
-    private List<String> gatewayHosts = Collections.nCopies(2, DeploymentPlan.LOOPBACK);
+    @Option(
+            names = "--gateways",
+            split = ",",
+            paramLabel = "HOST",
+            description = "One host for each gateway. With 3 or more, a recovery can do without a silent one.")
+    private List<String> gatewayHosts = Collections.nCopies(3, DeploymentPlan.LOOPBACK);
 
     @Option(
             names = "--registry",

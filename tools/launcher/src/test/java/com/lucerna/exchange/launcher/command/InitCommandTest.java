@@ -40,7 +40,7 @@ class InitCommandTest {
             value = {
                 SITES + GATEWAYS + " --operators 127.0.0.1,127.0.0.2,127.0.0.2|site=b would leave 1 of 3 operators",
                 SITES + GATEWAYS + OPERATORS + ",127.0.0.3|site=c would leave 2 of 4 operators",
-                SITES + OPERATORS + "|site=a would leave 0 of 2 gateways",
+                SITES + OPERATORS + "|site=a would leave 0 of 3 gateways",
                 SITES + OPERATORS + GATEWAYS + " --archives 127.0.0.2|site=b would leave 0 of 1 archives",
                 SITES + OPERATORS + GATEWAYS + ",127.0.0.4|host=127.0.0.4 of the gateways has no site",
                 SITES + OPERATORS + GATEWAYS + "|site=a would leave 0 of 1 registry replicas",
