@@ -23,7 +23,10 @@ public record GatewayRevocations(Path dataDirectory) {
     private static final int DAMAGE_FLAG_OFFSET = CHECKSUM_OFFSET - 1;
     private static final int IDS_PER_BLOCK = DAMAGE_FLAG_OFFSET * Byte.SIZE;
 
-    /** Extends the file with zeros, so that {@link #addKeyIds} needs no free disk space for an id up to {@code maxKeyId}. */
+    /**
+     * Extends the file with zeros through {@code maxKeyId}. {@link #addKeyIds} then needs no free space on a file system that overwrites in
+     * place. A copy-on-write one, such as Btrfs or ZFS, allocates for every write, which can therefore fail.
+     */
     public void preallocateFile(int maxKeyId) throws IOException {
         long fileBytes = (maxKeyId / IDS_PER_BLOCK + 1L) * BLOCK_BYTES;
         try (var file = new RandomAccessFile(getFile().toFile(), "rw")) {

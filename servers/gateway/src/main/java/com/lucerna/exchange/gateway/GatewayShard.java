@@ -145,6 +145,11 @@ public final class GatewayShard implements Agent {
         return workCount;
     }
 
+    /** Returns whether the end of a sync must wake this shard. Any thread may call it. */
+    public boolean isAwaitingSync() {
+        return gate.isAwaitingSync();
+    }
+
     /** Stops accepting logins and tells the clients to move to another gateway. Any thread may call it. */
     public void requestDrain() {
         isDrainRequested = true;

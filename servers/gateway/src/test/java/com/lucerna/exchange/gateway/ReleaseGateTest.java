@@ -49,6 +49,21 @@ class ReleaseGateTest {
     }
 
     @Test
+    void needsAWakeUpOnlyWhileItHoldsAFrame() {
+        client.sendRequests(1, ORDER);
+        fixture.isDiskStalled = true;
+        assertThat(fixture.shard.isAwaitingSync()).isFalse();
+
+        fixture.leader.sendResults(client, 1);
+        assertThat(client.takeReceived()).isEmpty();
+        assertThat(fixture.shard.isAwaitingSync()).isTrue();
+
+        fixture.syncState();
+        assertThat(client.takeReceived()).containsExactly("result 1");
+        assertThat(fixture.shard.isAwaitingSync()).isFalse();
+    }
+
+    @Test
     void holdsEventsUntilTheSync() {
         client.subscribe(FeedKind.MARKET, 0);
         fixture.advance(3);

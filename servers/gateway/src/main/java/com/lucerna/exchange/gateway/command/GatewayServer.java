@@ -27,6 +27,7 @@ import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.certificate.CertificateCheck;
 import com.lucerna.exchange.transport.local.InProcessNetwork;
+import com.lucerna.exchange.volume.DirectVolume;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -95,7 +96,7 @@ final class GatewayServer implements AutoCloseable {
         var syncLoop = new AgentLoop("gateway-sync")
                 .setMaxBlockNs(SYNC_RETRY_INTERVAL_NS)
                 .setPollingPolicy(CpuRequest.forDiskWriter(dataDirectory));
-        var syncer = new WatermarkSyncer(dataDirectory, syncLoop::wake);
+        var syncer = new WatermarkSyncer(dataDirectory, new DirectVolume(dataDirectory), syncLoop::wake);
         resources.push(syncLoop);
         syncLoop.start(syncer);
         WatermarkStore watermarkStore = syncer.getStore();
@@ -197,7 +198,11 @@ final class GatewayServer implements AutoCloseable {
             GatewayShard shard =
                     gateway.createShard(shardIndex, shardNetworks.getLast(), BootClock.INSTANCE, new SecureRandom());
             shards.add(shard);
-            watermarkStore.addSyncListener(loop::wake);
+            watermarkStore.addSyncListener(() -> {
+                if (shard.isAwaitingSync()) {
+                    loop.wake();
+                }
+            });
             loop.start(shard);
         }
     }

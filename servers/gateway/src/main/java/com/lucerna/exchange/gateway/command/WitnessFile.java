@@ -1,6 +1,5 @@
 package com.lucerna.exchange.gateway.command;
 
-import com.lucerna.exchange.config.DiskWriteHook;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.FileOwners;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
@@ -8,40 +7,43 @@ import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WitnessState;
 import com.lucerna.exchange.protocol.ExclusionRecord;
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link WitnessState} in one block that is overwritten in place, so that a save never waits for the file system's journal.
+ * A {@link WitnessState} in one block that is overwritten in place by a direct write, which needs no commit of the file system's journal.
  * Each record has four int64 and their CRC-32C, little endian, and lies within one sector, which a power loss leaves old or new.
  * The watermark and the hash come first, then the generations, and then two records in one sector with the
  * {@link ExclusionRecord}. Those may be absent or damaged, which only makes a recovery need more gateways. The last
  * value of the first of them is 1 unless the state {@link WitnessState#isComplete}.
  */
-final class WitnessFile {
+final class WitnessFile implements AutoCloseable {
     static final String FILE_NAME = "witness-v1";
 
-    private static final int FILE_BYTES = 4096;
+    private static final int FILE_BYTES = Volume.BLOCK_BYTES;
     private static final int RECORD_BYTES = 64;
     private static final int VALUE_COUNT = 4;
     private static final int VALUES_BYTES = VALUE_COUNT * Long.BYTES;
     private static final int FIRST_GENERATION_INDEX = 2;
     private static final int EXCLUSION_INDEX = FIRST_GENERATION_INDEX + WitnessState.MAX_GENERATION_COUNT;
 
-    private static final DiskWriteHook WRITE_HOOK = DiskWriteHook.loadProvider();
-
     private final Path directory;
+    private final Volume volume;
     private final Path file;
-    private final ByteBuffer block = ByteBuffer.allocate(FILE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    private final ByteBuffer block = Volume.allocateBuffer(FILE_BYTES);
     private final CRC32C checksum = new CRC32C();
 
     /**
@@ -50,8 +52,12 @@ final class WitnessFile {
      */
     private final int[] generationsByIndex = new int[WitnessState.MAX_GENERATION_COUNT];
 
-    WitnessFile(Path directory) {
+    private @Nullable VolumeFile openFile;
+
+    /** {@code volume} holds the files of {@code directory}. */
+    WitnessFile(Path directory, Volume volume) {
         this.directory = directory;
+        this.volume = volume;
         file = directory.resolve(FILE_NAME);
     }
 
@@ -107,32 +113,37 @@ final class WitnessFile {
                 (int) block.getLong(), block.getLong(), block.getLong(), ExclusionRecord.decodeMask(mask));
     }
 
-    /** Creates the file if necessary. It must precede {@link #saveState}. */
+    /** Creates the file if necessary, and keeps it open. It must precede {@link #saveState}. */
     void initializeFile(WitnessState state) throws IOException {
         boolean isNew = !isPresent();
         try {
-            Files.write(file, encodeState(state), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-        } catch (IOException exception) {
+            openFile = isNew ? volume.create(FILE_NAME) : volume.open(FILE_NAME);
+            saveState(state);
+            openFile.truncate(FILE_BYTES);
+        } catch (UncheckedIOException exception) {
+            close();
             // The next start would take an empty file for a damaged one.
             if (isNew) {
                 Files.deleteIfExists(file);
             }
             throw exception;
         }
-        if (Files.size(file) > FILE_BYTES) {
-            Files.write(file, block.array(), StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
-        }
         FileOwners.inheritOwner(file);
         DurableFiles.syncDirectory(directory);
     }
 
-    /** Returns once {@code state} would survive a power loss. */
-    void saveState(WitnessState state) throws IOException {
-        WRITE_HOOK.prepareWrite();
-        Files.write(file, encodeState(state), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    /** Returns once {@code state} would survive a power loss. It writes the whole block, so it can be repeated after a failure. */
+    void saveState(WitnessState state) {
+        encodeState(state);
+        Objects.requireNonNull(openFile).write(0, block.clear());
     }
 
-    private byte[] encodeState(WitnessState state) {
+    @Override
+    public void close() {
+        CloseHelper.close(openFile);
+    }
+
+    private void encodeState(WitnessState state) {
         Watermark entry = state.watermark();
         ReleasedHash hash = state.hash();
         putRecord(0, entry.generation(), entry.term(), entry.logIndex(), entry.position());
@@ -154,7 +165,6 @@ final class WitnessFile {
         ByteBuffer mask = ByteBuffer.wrap(ExclusionRecord.encodeMask(exclusion.gatewayIndexes()))
                 .order(block.order());
         putRecord(EXCLUSION_INDEX + 1, mask.getLong(), mask.getLong(), mask.getLong(), mask.getLong());
-        return block.array();
     }
 
     /** A new generation takes an unused record, or that of the earliest generation, which the state has then dropped. */
@@ -178,7 +188,7 @@ final class WitnessFile {
 
     private int computeChecksum(int offset) {
         checksum.reset();
-        checksum.update(block.array(), offset, VALUES_BYTES);
+        checksum.update(block.slice(offset, VALUES_BYTES));
         return (int) checksum.getValue();
     }
 }

@@ -29,8 +29,10 @@ class WatermarkSyncerTest {
     @TempDir
     private Path directory;
 
+    private boolean isDiskFull;
+
     private WatermarkSyncer startSyncer() throws IOException {
-        return new WatermarkSyncer(directory, () -> {});
+        return new WatermarkSyncer(directory, FaultyVolume.createVolume(directory, () -> isDiskFull), () -> {});
     }
 
     private WitnessState restartAndLoadState() throws IOException {
@@ -97,12 +99,11 @@ class WatermarkSyncerTest {
     @Test
     void reportsNothingAsSyncedUntilAFailedWriteHasBeenRepeated() throws IOException {
         WatermarkSyncer syncer = startSyncer();
-        Path file = directory.resolve(WitnessFile.FILE_NAME);
-        Path movedFile = Files.move(file, directory.resolve("moved"));
+        isDiskFull = true;
         syncEntry(syncer, WATERMARK);
         assertThat(syncer.getStore().getSyncedState().watermark()).isEqualTo(Watermark.NONE);
 
-        Files.move(movedFile, file);
+        isDiskFull = false;
         syncer.doWork();
         assertThat(syncer.getStore().getSyncedState().watermark()).isEqualTo(WATERMARK);
     }
@@ -241,7 +242,7 @@ class WatermarkSyncerTest {
     @Test
     void refusesAStartThatCannotSaveAndKeepsTheRestoreMarker() throws IOException {
         new RestoredGateway(1, 2).saveMarker(directory);
-        Files.createSymbolicLink(directory.resolve(WitnessFile.FILE_NAME), directory.resolve("missing/file"));
+        isDiskFull = true;
 
         assertThatThrownBy(this::startSyncer).hasMessageContaining("cannot save witness-v1");
         assertThat(RestoredGateway.findMarker(directory)).isPresent();
