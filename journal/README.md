@@ -12,10 +12,8 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | open | An abandoned history with two declarations outranks the new one |
 | [r6-cluster4-02-short-account-replay-delays-results](bugs/r6-cluster4-02-short-account-replay-delays-results.md) | open | An `ACCOUNT` replay of under 131,072 events can delay results |
 | [r6-engine-lead-08-trimming-has-no-budget](bugs/r6-engine-lead-08-trimming-has-no-budget.md) | open | Removals of reduce-only and tied orders have no budget |
-| [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | open | A return to earlier rules forgets transfer ids |
 | [r6-engine2-01-ended-claim-lowers-other-excess](bugs/r6-engine2-01-ended-claim-lowers-other-excess.md) | open | A hedger's cover from a third market pays a gap beyond the cap |
 | [r6-engine2-02-longer-window-refunds-expired-draw](bugs/r6-engine2-02-longer-window-refunds-expired-draw.md) | open | After a longer insurance window is set, an ended claim erases a paid draw |
-| [r6-engine5-01-return-exposes-order-collateral](bugs/r6-engine5-01-return-exposes-order-collateral.md) | open | A return to rules version 5 lets a gap take an order's collateral |
 | [r6-final5-02-reopened-market-is-live-at-mixed-index](bugs/r6-final5-02-reopened-market-is-live-at-mixed-index.md) | open | A market that reopens after an outage gives leverage at an index that includes an earlier report |
 | [r6-k04-stale-mark-liquidates-hedged-account](bugs/r6-k04-stale-mark-liquidates-hedged-account.md) | open | A mark from before an outage liquidates a hedged account |
 | [r6-k07-deposit-repeats-after-accept-loss](bugs/r6-k07-deposit-repeats-after-accept-loss.md) | open | A deposit executed twice after `registry --accept-loss` |
@@ -32,7 +30,6 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k33-excluded-gateway-cannot-serve-alone](bugs/r6-k33-excluded-gateway-cannot-serve-alone.md) | open | An excluded gateway refuses orders while it is the only one that runs |
 | [r6-k36-handoff-aborts-on-busy-cpus](bugs/r6-k36-handoff-aborts-on-busy-cpus.md) | open | A handoff aborts on busy CPUs |
 | [r6-k41-reconnect-storm](bugs/r6-k41-reconnect-storm.md) | open | A reconnect storm takes over 10 s and harms other clients |
-| [r6-k45-trader-blocks-return-to-rules-4](bugs/r6-k45-trader-blocks-return-to-rules-4.md) | open | Any trader can block a return to rules version 4 |
 | [r6-k46-journal-is-never-truncated](bugs/r6-k46-journal-is-never-truncated.md) | open | The registry's journal was never truncated |
 | [r6-k47-index-rebuild-refuses-reads](bugs/r6-k47-index-rebuild-refuses-reads.md) | open | An archive refuses history reads while its index trails |
 | [r6-k48-slow-leader](bugs/r6-k48-slow-leader.md) | open | A capped leader causes refusals, and a long silence slows the next failover |
@@ -40,9 +37,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-keys-owners-use-up-key-ids](bugs/r6-keys-owners-use-up-key-ids.md) | open | Owners can use up the key ids |
 | [r6-ledger-03-faucet-request-exhausts-supply](bugs/r6-ledger-03-faucet-request-exhausts-supply.md) | open | One unsigned funding took a faucet exchange's whole supply |
 | [r6-ledger-lead-05-client-cannot-reach-the-leader](bugs/r6-ledger-lead-05-client-cannot-reach-the-leader.md) | open | A client that reaches only the registry's followers is refused |
-| [r6-money3-02-held-reserve-pays-beyond-cap](bugs/r6-money3-02-held-reserve-pays-beyond-cap.md) | open | The cover of a deficit that never existed pays the halted market's gap |
 | [r6-operator-heap-is-below-the-account-limit](bugs/r6-operator-heap-is-below-the-account-limit.md) | open | An operator's default heap is too small for the engine's limit of accounts |
-| [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | open | A return to rules version 4 resets the insurance cap |
 | [r6-ops2-lead-01-unnoticed-rollback](bugs/r6-ops2-lead-01-unnoticed-rollback.md) | open | After an unnoticed rollback, the missing operator erases later orders |
 | [r6-ops3-lead-exhausted-operator-blames-archives](bugs/r6-ops3-lead-exhausted-operator-blames-archives.md) | open | A partitioned operator that is retired or has an exhausted log advises declaring the archives lost |
 | [r6-ops5-lead-state-files-lack-checksums](bugs/r6-ops5-lead-state-files-lack-checksums.md) | open | A changed digit in `history.toml`, `expired-before` or `truncated-from` is accepted |
@@ -139,7 +134,9 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-engine-lead-05-isolated-market-ignores-order-limit](bugs/r6-engine-lead-05-isolated-market-ignores-order-limit.md) | fixed | A change of the open-order limit never reaches isolated markets |
 | [r6-engine-lead-06-haircut-of-hedged-isolated-account](bugs/r6-engine-lead-06-haircut-of-hedged-isolated-account.md) | fixed | A haircut cuts an isolated gain that a loss elsewhere offsets |
 | [r6-engine-lead-07-relisted-market-keeps-last-price](bugs/r6-engine-lead-07-relisted-market-keeps-last-price.md) | fixed | A relisted market keeps its last price |
+| [r6-engine-lead-09-return-forgets-transfer-ids](bugs/r6-engine-lead-09-return-forgets-transfer-ids.md) | fixed | A return to earlier rules forgets transfer ids |
 | [r6-engine4-01-ended-claim-erases-paid-draws](bugs/r6-engine4-01-ended-claim-erases-paid-draws.md) | fixed | The end of a hedger's apparent deficit erases a market's paid draws |
+| [r6-engine5-01-return-exposes-order-collateral](bugs/r6-engine5-01-return-exposes-order-collateral.md) | fixed | A return to rules version 5 lets a gap take an order's collateral |
 | [r6-engine5-02-refrozen-market-ends-scan-pause](bugs/r6-engine5-02-refrozen-market-ends-scan-pause.md) | fixed | Halting a reopened market ends the protection after an outage |
 | [r6-engine5-03-cancel-only-freezes-mixed-marks](bugs/r6-engine5-03-cancel-only-freezes-mixed-marks.md) | fixed | Cancel-only mode freezes a mix of prices if the markets were not open at the outage |
 | [r6-feed-01-fills-overwrite-account-events](bugs/r6-feed-01-fills-overwrite-account-events.md) | fixed | The copies of the fills shorten the history of account events |
@@ -175,6 +172,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-k27-cut-off-operator-raises-critical-alarm](bugs/r6-k27-cut-off-operator-raises-critical-alarm.md) | fixed | A cut-off operator raises the critical alarm of a false checkpoint |
 | [r6-k38-replica-has-subject-of-mirror](bugs/r6-k38-replica-has-subject-of-mirror.md) | fixed | An upgrade from b9a7f895 could stop settlement on a shared registry host |
 | [r6-k39-descriptor-limit-leaves-clients-waiting](bugs/r6-k39-descriptor-limit-leaves-clients-waiting.md) | fixed | At a gateway's limit of open files, new clients wait without an answer |
+| [r6-k45-trader-blocks-return-to-rules-4](bugs/r6-k45-trader-blocks-return-to-rules-4.md) | fixed | Any trader can block a return to rules version 4 |
 | [r6-k53-unauthenticated-confirmations](bugs/r6-k53-unauthenticated-confirmations.md) | fixed | `move-node` and `declare-lost` trust the status port |
 | [r6-k57-one-owner-exhausts-account-ids](bugs/r6-k57-one-owner-exhausts-account-ids.md) | refuted | One funded owner can use up the account ids |
 | [r6-k58-min-id-takes-the-last-key-id](bugs/r6-k58-min-id-takes-the-last-key-id.md) | fixed | A client's `minId` could take the last key id |
@@ -203,6 +201,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-manifest-with-crlf](bugs/r6-manifest-with-crlf.md) | fixed | A manifest with CRLF line endings gets a misleading error |
 | [r6-manual-contradictions](bugs/r6-manual-contradictions.md) | fixed | The manual contradicted itself in 16 places |
 | [r6-money3-01-deferred-hedge-draws-fund-without-gap](bugs/r6-money3-01-deferred-hedge-draws-fund-without-gap.md) | fixed | A deferred liquidation of a hedge draws the fund without a gap |
+| [r6-money3-02-held-reserve-pays-beyond-cap](bugs/r6-money3-02-held-reserve-pays-beyond-cap.md) | fixed | The cover of a deficit that never existed pays the halted market's gap |
 | [r6-operations-01-rejected-revocation-applied-by-restore](bugs/r6-operations-01-rejected-revocation-applied-by-restore.md) | fixed | A rejected `admin revoke-key` takes effect at a restore |
 | [r6-operations-02-second-removal-leaves-one-gateway](bugs/r6-operations-02-second-removal-leaves-one-gateway.md) | fixed | A second `remove-gateway` leaves one gateway |
 | [r6-operations-03-repeated-add-gateway-adds-two](bugs/r6-operations-03-repeated-add-gateway-adds-two.md) | fixed | Repeating an interrupted `add-gateway` can add a second gateway |
@@ -216,6 +215,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-operations-10-standby-disables-site-check](bugs/r6-operations-10-standby-disables-site-check.md) | fixed | A standby cluster disables the check of the sites |
 | [r6-operations-11-restore-accepts-abandoned-history](bugs/r6-operations-11-restore-accepts-abandoned-history.md) | fixed | `restore` accepts a backup of an abandoned history |
 | [r6-ops-01-restore-reissues-key-ids](bugs/r6-ops-01-restore-reissues-key-ids.md) | fixed | After a restore, one trader's secret opened another's account |
+| [r6-ops-02-return-resets-insurance-cap](bugs/r6-ops-02-return-resets-insurance-cap.md) | fixed | A return to rules version 4 resets the insurance cap |
 | [r6-ops-04-restore-on-hosts-revives-revoked-key](bugs/r6-ops-04-restore-on-hosts-revives-revoked-key.md) | fixed | On separate hosts, a restore revives a revoked key |
 | [r6-ops-05-upgrade-leaves-mirror-running](bugs/r6-ops-05-upgrade-leaves-mirror-running.md) | fixed | `cluster down` left the registry's mirror of b9a7f895 running |
 | [r6-ops-06-no-restart-after-going-back](bugs/r6-ops-06-no-restart-after-going-back.md) | fixed | After going back on one machine, `cluster up` starts the wrong release |

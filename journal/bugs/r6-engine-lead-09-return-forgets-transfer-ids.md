@@ -1,6 +1,6 @@
 # A return to earlier rules forgets transfer ids
 
-State: open. It is fixed for a return without `--accept-loss`.
+State: fixed.
 
 A model tester read it from the code. A return to rules version 4 drops all transfer ids, and version 5 keeps each for 10 more minutes. A retry after that executed again, and nobody was told.
 
@@ -15,5 +15,7 @@ Operators of an earlier release check nothing, so the commands assume that such 
 
 **Tests.** `TransferOutcomeTest.anIdOutlastsAReturnToEarlierRules`, which was the expected failure and now makes the return that a handoff allows; `ReturnScenarioTest`; `ReturnConsentTest` on real processes.
 
-**Open.** A return with the consent still ends the ids. `TransferOutcomeTest.withdrawalIdOutlastsAReturnWithConsent` and `transferIdOutlastsAReturnWithConsent` are expected failures.
+**What remained.** A return with the consent still ends the ids. `TransferOutcomeTest.withdrawalIdOutlastsAReturnWithConsent` and `transferIdOutlastsAReturnWithConsent` were expected failures.
 No small fix exists: the released builds of version 5 can keep no id for good, and refusing the return instead would let one withdrawal block every return.
+
+**Ended.** [The rules no longer go back](../upgrade-in-two-steps.md), so the consent and the tests of such returns are deleted. A stored return replays with the loss that it had.

@@ -1,6 +1,6 @@
 # A return to rules version 5 lets a gap take an order's collateral
 
-State: open. It is fixed except with `--accept-loss`.
+State: fixed.
 
 **Found by** a model tester, on real processes.
 
@@ -12,6 +12,8 @@ State: open. It is fixed except with `--accept-loss`.
 
 **Cost.** While a market's index is stale, one trader's order can make a return need `--accept-loss`.
 
-**Open.** With the consent the loss remains. Releasing the cash at the return would leave an order that version 5 can fill without its collateral, and the return emits no events that could cancel it. That was not tried.
+**What remained.** With the consent the loss remains. Releasing the cash at the return would leave an order that version 5 can fill without its collateral, and the return emits no events that could cancel it. That was not tried.
 
-**Tests.** `IsolatedCashTest.returnWithoutConsentLosesNoCollateralOfAnOrder`. `returnWithConsentLosesNoCollateralOfAnOrder` is an expected failure.
+**Tests.** `IsolatedCashTest.returnWithoutConsentLosesNoCollateralOfAnOrder`. `returnWithConsentLosesNoCollateralOfAnOrder` was an expected failure.
+
+**Ended.** [The rules no longer go back](../upgrade-in-two-steps.md), so the consent and the tests of such returns are deleted. A stored return replays with the loss that it had.

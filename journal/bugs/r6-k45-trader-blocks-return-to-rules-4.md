@@ -1,6 +1,6 @@
 # Any trader can block a return to rules version 4
 
-State: open.
+State: fixed.
 
 It was a [chosen cost](../return-to-earlier-rules.md), which a review by a model listed as a bug. One leverage setting aborts every later handoff to version 4.
 
@@ -14,4 +14,6 @@ Dropping a leverage, a protection or a stop's terms likewise removes a limit wit
 **Why consent is not enough.** The [consent to a return](r6-engine-lead-09-return-forgets-transfer-ids.md) could also void the orders of quotes, protection and scopes, and drop a leverage. That was not built, because any trader could still block the return.
 One deposit with an owner key creates an account from 40,000,000 on, and version 4 has none above 4,194,303. That id names the wallet that receives its withdrawals, so it cannot be changed. A full fix must close such accounts by force.
 
-**Test.** `OpenRuleBugScenarioTest.leverageSettingOfATraderAllowsAReturnToRulesVersion4`, an expected failure.
+**Test.** `OpenRuleBugScenarioTest.leverageSettingOfATraderAllowsAReturnToRulesVersion4` was an expected failure.
+
+**Ended.** [The rules no longer go back](../upgrade-in-two-steps.md), so the consent and the tests of such returns are deleted. A stored return replays with the loss that it had.

@@ -1,6 +1,6 @@
 # The cover of a deficit that never existed pays the halted market's gap
 
-State: open. It is fixed except after a return to rules version 5 with `--accept-loss`.
+State: fixed.
 
 A model tester showed it on real processes. The fund had 200. A solvent hedger was long in market 1 and short in the halted market 2, and a debtor was long in market 2. Both indexes fell by 30%, and market 2 reopened.
 The fund kept 0.78, or 50.39 with the other order of account ids, although its cap leaves 100. Rules version 5 also leaves 0.78.
@@ -20,5 +20,7 @@ The state has one more field for an account with a claim. A return to version 5 
 **A return to version 5.** If the claim was open during a return, its cover paid the other gap again, also after the next upgrade: a fund of 2,000 kept 500 instead of 1,000. Nobody was told.
 Such a return now [needs consent](r6-engine-lead-09-return-forgets-transfer-ids.md) while any claim is open, so a gap during that handoff can abort it. `returnWithoutConsentKeepsTheCoverOfAProvisionalDeficit` failed before.
 
-**Open.** With the consent it remains, and `returnWithConsentKeepsTheCoverOfAProvisionalDeficit` is an expected failure. Ending the claims at the return fails on paper:
+**What remained.** With the consent it remains, and `returnWithConsentKeepsTheCoverOfAProvisionalDeficit` was an expected failure. Ending the claims at the return fails on paper:
 version 5's next scan opens them again, without a market, and pays any claim from the whole reserve. Released builds run those rules, so they cannot change.
+
+**Ended.** [The rules no longer go back](../upgrade-in-two-steps.md), so the consent and the tests of such returns are deleted. A stored return replays with the loss that it had.

@@ -1,6 +1,6 @@
 # A return to rules version 4 resets the insurance cap
 
-State: open. The reported case is fixed.
+State: fixed.
 
 A model tester showed it on real processes. The cap was 100,000 ppm. After handoffs to version 4 and back it was 500,000, with no warning.
 
@@ -13,5 +13,7 @@ A model tester showed it on real processes. The cap was 100,000 ppm. After hando
 **Tests.** `InsuranceCapScenarioTest.insuranceCapOutlastsTheEarliestPossibleReturn`, which was the expected failure, and the two tests after it.
 `drawsOfTheWindowOutlastTheEarliestPossibleReturn` was the expected failure for the forgotten draws.
 
-**Open.** With the consent, a return to version 4 still forgets the draws, so a market can draw its cap again after the next upgrade. `InsuranceCapScenarioTest.drawsOfTheWindowOutlastAReturnWithConsent` is an expected failure.
+**What remained.** With the consent, a return to version 4 still forgets the draws, so a market can draw its cap again after the next upgrade. `InsuranceCapScenarioTest.drawsOfTheWindowOutlastAReturnWithConsent` was an expected failure.
 Version 4's state format has no field for them, and the released builds must read it.
+
+**Ended.** [The rules no longer go back](../upgrade-in-two-steps.md), so the consent and the tests of such returns are deleted. A stored return replays with the loss that it had.

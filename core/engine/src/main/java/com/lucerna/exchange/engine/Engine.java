@@ -82,14 +82,12 @@ public interface Engine extends AutoCloseable {
     /** Returns the version of the rules that the next batch runs under. */
     int getRulesVersion();
 
-    /** Returns the earliest rules version to which the state can be converted. */
+    /** Returns the earliest rules version that a stored return can have selected in this state. */
     int getMinRulesVersion();
 
-    /** Returns the {@linkplain ReturnLoss#toMask mask} of the kinds of state that exist, and that such a conversion can drop. */
-    int getReturnLossMask();
-
     /**
-     * Selects the rules for the following batches. The version is not part of the engine's snapshot.
+     * Selects the rules for the following batches. The version is not part of the engine's snapshot. It falls only in the replay of a log
+     * in which an exchange returned from rules version 6 or earlier.
      *
      * @throws IllegalArgumentException if the version is not supported, or cannot hold the accounts and orders that {@link #getMinRulesVersion()} counts
      */

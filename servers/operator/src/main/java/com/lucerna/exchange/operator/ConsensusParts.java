@@ -197,7 +197,6 @@ final class ConsensusParts {
         status = new StatusPublisher(spec, this);
         orderPort.setMajorityCheck(status::hasMajority);
         orderPort.setLeadershipRequestHandler(health::requestLeadership);
-        orderPort.setReturnConsentHandler(coordinator::recordConsent);
     }
 
     /** Returns whether the archives need an entry up to {@code position}, so that no snapshot may replace the log. */

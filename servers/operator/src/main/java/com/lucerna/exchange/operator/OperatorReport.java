@@ -128,8 +128,6 @@ public record OperatorReport(
      * @param hasDiverged in a new cluster, whether this operator has diverged, before its last start too
      * @param readinessDefects in a new cluster, why it could not take over under this operator's lead, as sentences
      * @param unusableGenerations the new clusters from which one of this operator's gateway shards gets no orders or no feeds
-     * @param returnLossMask the kinds of state that a return to earlier rules can drop; absent in a report of an earlier release
-     * @param consentedAnnouncementId the last announcement whose losses the administrator has accepted at this operator, or 0
      */
     public record Handoff(
             HandoffPhase phase,
@@ -146,9 +144,7 @@ public record OperatorReport(
             boolean hasUnarchivedEntries,
             boolean hasDiverged,
             List<String> readinessDefects,
-            List<Integer> unusableGenerations,
-            @Nullable Integer returnLossMask,
-            long consentedAnnouncementId) {
+            List<Integer> unusableGenerations) {
         public Handoff {
             // The report of an earlier release lacks these fields.
             readinessDefects = List.copyOf(Objects.requireNonNullElse(readinessDefects, List.of()));

@@ -168,9 +168,7 @@ final class OperatorReporter {
                         && consensus.standbys.getArchivePin().isUnarchived(state.getPosition()),
                 isImporting && consensus.standbyHealth.hasDiverged(),
                 isImporting ? consensus.standbyHealth.listBlockingDefects() : List.of(),
-                consensus.standbys.listUnusableGenerations(),
-                replica.getHasher().getEngineStatus().getReturnLossMask(),
-                consensus.coordinator.getConsentedId());
+                consensus.standbys.listUnusableGenerations());
     }
 
     private List<String> listAlarms() {

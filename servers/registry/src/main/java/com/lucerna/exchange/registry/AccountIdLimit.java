@@ -1,8 +1,6 @@
 package com.lucerna.exchange.registry;
 
-import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 
@@ -14,12 +12,10 @@ final class AccountIdLimit {
     private static final int LARGE_ID_RULES_VERSION = 5;
     private static final int MAX_SMALL_ID = (1 << 22) - 1;
 
-    private final JournaledTables tables;
     private final ClusterTable clusters;
     private final CheckpointTable checkpoints;
 
-    AccountIdLimit(JournaledTables tables, ClusterTable clusters, CheckpointTable checkpoints) {
-        this.tables = tables;
+    AccountIdLimit(ClusterTable clusters, CheckpointTable checkpoints) {
         this.clusters = clusters;
         this.checkpoints = checkpoints;
     }
@@ -36,19 +32,6 @@ final class AccountIdLimit {
                     RefusalCode.INVALID_REQUEST,
                     "accountId=" + accountId + " exceeds " + MAX_SMALL_ID + ", which is the limit unless the latest "
                             + "checkpoint and any pending handoff have rulesVersion>=" + LARGE_ID_RULES_VERSION);
-        }
-    }
-
-    void checkAnnouncement(Announcement announcement) {
-        if (announcement.rulesVersion() < LARGE_ID_RULES_VERSION
-                && Math.max(
-                                tables.queryLong("SELECT max(account_id) FROM deposits"),
-                                tables.queryLong("SELECT max_account_id FROM pruned_deposits"))
-                        > MAX_SMALL_ID) {
-            throw new RegistryRefusalException(
-                    RefusalCode.INVALID_REQUEST,
-                    "an account id above " + MAX_SMALL_ID + " has a deposit, which exceeds the limits of rulesVersion="
-                            + announcement.rulesVersion());
         }
     }
 

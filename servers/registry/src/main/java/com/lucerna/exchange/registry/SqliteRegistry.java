@@ -82,7 +82,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         ledger = new Ledger(tables, fundings, walletRequests, genesis);
         clusters = new ClusterTable(tables, genesis);
         checkpoints = new CheckpointTable(tables, ledger);
-        accountIdLimit = new AccountIdLimit(tables, clusters, checkpoints);
+        accountIdLimit = new AccountIdLimit(clusters, checkpoints);
         keys = new KeyTable(tables);
         balances = new BalanceStore(epoch -> computeReadOnly(() -> checkpoints.findCommitment(epoch)));
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
@@ -416,7 +416,6 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         runInTransaction(() -> {
             clusters.addAnnouncement(announcement, checkpoints.getLatestEpoch());
             // This reads every deposit, so it follows the check of the signature. A refusal rolls back.
-            accountIdLimit.checkAnnouncement(announcement.announcement());
         });
     }
 

@@ -56,8 +56,7 @@ class LedgerTest {
 
         registry.postAbort(RegistryFixture.createAbort(1, 1, 0, 1));
         fundLargeId.run();
-        assertRefused(RefusalCode.INVALID_REQUEST, () -> announceEarlierRules(2));
-        assertThat(registry.getClusters().findPending()).isEmpty();
+        assertThat(registry.getDeposits(0, 10)).hasSize(1);
     }
 
     private void announceEarlierRules(long announcementId) {

@@ -45,11 +45,6 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
-    public int getReturnLossMask() {
-        return delegate.getReturnLossMask();
-    }
-
-    @Override
     public void setRulesVersion(int rulesVersion) {
         delegate.setRulesVersion(rulesVersion);
     }

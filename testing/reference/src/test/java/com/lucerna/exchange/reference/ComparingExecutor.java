@@ -217,14 +217,6 @@ final class ComparingExecutor implements BatchExecutor {
         return expectedVersion;
     }
 
-    int getReturnLossMask() {
-        int mask = production.getEngine().getReturnLossMask();
-        assertThat(twin.getEngine().getReturnLossMask())
-                .as("the restored twin's losses")
-                .isEqualTo(mask);
-        return mask;
-    }
-
     @Override
     public void setRulesVersion(int rulesVersion) {
         List.of(reference, production, twin, undisturbed).forEach(executor -> executor.setRulesVersion(rulesVersion));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
@@ -243,70 +242,6 @@ final class InsuranceCapScenarioTest extends ScenarioSupport {
         reportPrice(1, 60);
 
         checkOutcome(fundCash, haircut);
-    }
-
-    @Test
-    void insuranceCapOutlastsTheEarliestPossibleReturn() {
-        driver.administerExchange(Commands.encodeInsuranceCap(/* capPpm= */ 100_000, /* windowMs= */ 86_400_000));
-        executor.setRulesVersion(Math.max(RulesVersion.V4, executor.getMinRulesVersion()));
-        executor.setRulesVersion(RulesVersion.CURRENT);
-
-        assertThat(driver.queryExchange().insuranceCapPpm())
-                .as("insurance cap after the return")
-                .isEqualTo(100_000);
-    }
-
-    @Test
-    void drawsOfTheWindowOutlastTheEarliestPossibleReturn() {
-        executeTrade(A, B, 100, 100);
-        reportPrice(1, 60);
-        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
-        returnWithoutConsent(RulesVersion.V4);
-        executor.setRulesVersion(RulesVersion.CURRENT);
-        executeTrade(C, B, 100, 60);
-        reportPrice(1, 40);
-        driver.drainPendingWork();
-
-        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID))
-                .as("fund after the second gap")
-                .isEqualTo(convertToCash(1_000));
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-ops-02-return-resets-insurance-cap", message = "fund after the second gap")
-    void drawsOfTheWindowOutlastAReturnWithConsent() {
-        executeTrade(A, B, 100, 100);
-        reportPrice(1, 60);
-        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 2_000);
-        executor.setRulesVersion(RulesVersion.V4);
-        executor.setRulesVersion(RulesVersion.CURRENT);
-        executeTrade(C, B, 100, 60);
-        reportPrice(1, 40);
-        driver.drainPendingWork();
-
-        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID))
-                .as("fund after the second gap")
-                .isEqualTo(convertToCash(1_000));
-    }
-
-    @Test
-    void returnToRulesVersion4NeedsNoConsentAfterTheWindow() {
-        executeTrade(A, B, 100, 100);
-        reportPrice(1, 60);
-        driver.drainPendingWork();
-        assertThat(returnWithoutConsent(RulesVersion.V4)).isEqualTo(RulesVersion.V5);
-
-        driver.advanceTime(DAY_MS);
-        assertThat(returnWithoutConsent(RulesVersion.V4)).isEqualTo(RulesVersion.V4);
-    }
-
-    @Test
-    void defaultCapAllowsAReturnToRulesVersion4Again() {
-        driver.administerExchange(Commands.encodeInsuranceCap(500_000, DAY_MS / 2));
-        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.V5);
-
-        driver.administerExchange(Commands.encodeInsuranceCap(500_000, DAY_MS));
-        assertThat(executor.getMinRulesVersion()).isEqualTo(RulesVersion.OLDEST);
     }
 
     @Test

@@ -3,7 +3,6 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectScope;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -98,32 +97,6 @@ final class IsolatedCashTest extends ScenarioSupport {
         expireIndex();
         cancelOrders(cancellation);
         assertThat(computeEquityAfterGap()).isEqualTo(convertToCash(9_000));
-    }
-
-    @Test
-    void returnWithoutConsentLosesNoCollateralOfAnOrder() {
-        checkLossAfterReturn(() -> returnWithoutConsent(RulesVersion.V5));
-
-        assertThat(returnWithoutConsent(RulesVersion.V5))
-                .as("rules version after the next price")
-                .isEqualTo(RulesVersion.V5);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-engine5-01-return-exposes-order-collateral", message = "equity after the gap")
-    void returnWithConsentLosesNoCollateralOfAnOrder() {
-        checkLossAfterReturn(() -> executor.setRulesVersion(RulesVersion.V5));
-    }
-
-    private void checkLossAfterReturn(Runnable returnToVersion5) {
-        driver.depositCash(A, convertToCash(10_000));
-        expireIndex();
-        orderIds.add(placeOrder(A, Side.BUY, 1, 90).orderId());
-        returnToVersion5.run();
-        executor.setRulesVersion(RulesVersion.CURRENT);
-        cancelOrders(Cancellation.CANCEL);
-
-        assertThat(computeEquityAfterGap()).as("equity after the gap").isEqualTo(convertToCash(19_000));
     }
 
     @Test

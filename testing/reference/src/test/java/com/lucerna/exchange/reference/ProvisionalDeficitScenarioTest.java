@@ -2,11 +2,8 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
-import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -76,36 +73,6 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
 
         assertThat(getCash(FUND)).as("fund after a draw within its cap").isGreaterThanOrEqualTo(convertToCash(1_000));
         assertThat(getCash(loserId)).isZero();
-    }
-
-    @Test
-    void returnWithoutConsentKeepsTheCoverOfAProvisionalDeficit() {
-        checkCapAfterReturn(() -> returnWithoutConsent(RulesVersion.V5));
-
-        assertThat(returnWithoutConsent(RulesVersion.V5))
-                .as("rules version without an open claim")
-                .isEqualTo(RulesVersion.V5);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-money3-02-held-reserve-pays-beyond-cap", message = "fund after a draw of its cap")
-    void returnWithConsentKeepsTheCoverOfAProvisionalDeficit() {
-        checkCapAfterReturn(() -> executor.setRulesVersion(RulesVersion.V5));
-    }
-
-    /** The return and the next upgrade both happen during the halt, so rules version 5 decides no payment. */
-    private void checkCapAfterReturn(Runnable returnToVersion5) {
-        gapInHaltedMarket(
-                HEDGER,
-                LOSER,
-                /* thirdMarketLots= */ 0,
-                /* haltDurationMs= */ 0,
-                () -> {
-                    returnToVersion5.run();
-                    executor.setRulesVersion(RulesVersion.CURRENT);
-                });
-
-        assertThat(getCash(FUND)).as("fund after a draw of its cap").isEqualTo(convertToCash(1_000));
     }
 
     /** The first debtor lacks 1,000, which is the cap of market 1. The hedger appears to lack 1,000 in markets 1 and 3. */
@@ -280,11 +247,6 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
 
     /** All indexes fall by 30% while market 2 is halted. The hedger appears to lack 1,000, and the loser really lacks 4,000. */
     private void gapInHaltedMarket(int hedgerId, int loserId, int thirdMarketLots, long haltDurationMs) {
-        gapInHaltedMarket(hedgerId, loserId, thirdMarketLots, haltDurationMs, () -> {});
-    }
-
-    private void gapInHaltedMarket(
-            int hedgerId, int loserId, int thirdMarketLots, long haltDurationMs, Runnable beforeReopening) {
         createTrader(hedgerId, 2_000);
         createTrader(loserId, 2_000);
         executeTrade(1, hedgerId, B, 100 - thirdMarketLots, 100);
@@ -302,19 +264,8 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
             driver.advanceTimeWithoutOutage(31_000);
             driver.sendCommand(ORACLE, report);
         }
-        beforeReopening.run();
         driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.OPEN));
         driver.drainPendingWork();
-    }
-
-    @Test
-    void returnWithoutConsentKeepsTheCapForAnOpenClaim() {
-        bankruptInHaltedMarket();
-        executor.setRulesVersion(RulesVersion.V5);
-        assertThat(returnWithoutConsent(RulesVersion.V4)).isEqualTo(RulesVersion.V5);
-        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
-
-        checkOutcome(/* fundCash= */ 1_000, /* haircut= */ 500);
     }
 
     /**
@@ -343,28 +294,5 @@ final class ProvisionalDeficitScenarioTest extends ScenarioSupport {
                 .isZero();
         assertThat(Stream.of(FUND, LOSER, D).map(this::getCash))
                 .containsExactly(convertToCash(1_000), 0L, convertToCash(AMPLE_CASH + 3_000));
-    }
-
-    /** Leaves A with a deficit of 1,500 from funding. */
-    private void bankruptInHaltedMarket() {
-        executeTrade(A, B, 100, 100);
-        var funding = Commands.encodeSettleFunding(1, 50_000_000);
-        driver.administerExchange(
-                Commands.encodeMarketMode(1, MarketMode.HALTED), funding, funding, funding, funding, funding);
-        driver.drainPendingWork();
-    }
-
-    private void checkOutcome(int fundCash, int haircut) {
-        driver.drainPendingWork();
-        assertThat(driver.queryAccount(A).equity()).isZero();
-        assertThat(getCash(FUND)).as("fund after the payment").isEqualTo(convertToCash(fundCash));
-        assertThat(takeHaircutTotal()).isEqualTo(convertToCash(haircut));
-    }
-
-    private long takeHaircutTotal() {
-        return takeMessages(BalanceEventDecoder.class).stream()
-                .filter(event -> event.reason() == BalanceReason.HAIRCUT)
-                .mapToLong(event -> -event.amount())
-                .sum();
     }
 }

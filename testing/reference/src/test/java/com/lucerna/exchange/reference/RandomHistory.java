@@ -148,11 +148,18 @@ final class RandomHistory {
         runBatches(batchCount, RulesVersion.CURRENT);
     }
 
-    /** Starts under the executor's rules version. A change of the version draws one up to {@code maxRulesVersion}. */
+    /**
+     * Starts under the executor's rules version. A change of the version draws one up to {@code maxRulesVersion}. No log has a return from
+     * a version after 6, so a history with changes starts under at most that version, and passes it only in its second half.
+     */
     void runBatches(int batchCount, int maxRulesVersion) {
         List<Integer> rulesVersions =
                 IntStream.rangeClosed(RulesVersion.V2, maxRulesVersion).boxed().toList();
         rulesVersion = maxRulesVersion;
+        if (versionChangeProbability > 0 && rulesVersion > RulesVersion.V6) {
+            rulesVersion = RulesVersion.V6;
+            executor.setRulesVersion(rulesVersion);
+        }
         setUpExchange();
         for (int index = 0; index < batchCount; index++) {
             timeMs += draws.drawChance(0.9)
@@ -181,7 +188,10 @@ final class RandomHistory {
             }
             if (draws.drawChance(versionChangeProbability)) {
                 int drawnVersion = draws.pickElement(rulesVersions);
-                rulesVersion = Math.max(drawnVersion, executor.getMinRulesVersion());
+                rulesVersion = Math.clamp(
+                        drawnVersion,
+                        rulesVersion > RulesVersion.V6 ? rulesVersion : executor.getMinRulesVersion(),
+                        index < batchCount / 2 ? RulesVersion.V6 : RulesVersion.CURRENT);
                 executor.setRulesVersion(rulesVersion);
             }
         }

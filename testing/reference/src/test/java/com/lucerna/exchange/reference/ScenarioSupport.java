@@ -1,9 +1,7 @@
 package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import com.lucerna.exchange.engine.ReturnLoss;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
@@ -68,15 +66,13 @@ abstract class ScenarioSupport {
     @Parameter
     Implementation implementation;
 
-    private BatchExecutor auditedExecutor;
-
     BatchExecutor executor;
     ExchangeDriver driver;
     MarketParameters parameters = new MarketParameters(1);
 
     @BeforeEach
     void createExchange() {
-        auditedExecutor = switch (implementation) {
+        BatchExecutor auditedExecutor = switch (implementation) {
             case REFERENCE -> new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
             case PRODUCTION -> new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
             case COMPARED -> new ComparingExecutor(getRestoreIntervalBatches());
@@ -86,21 +82,6 @@ abstract class ScenarioSupport {
         driver.createTrader(ORACLE, 0);
         applyParameters();
         reportPrice(1, 100);
-    }
-
-    /** Returns to the earliest version from {@code minVersion} on whose handoff needs no consent to a {@link ReturnLoss}, and returns it. */
-    int returnWithoutConsent(int minVersion) {
-        assumeFalse(implementation == Implementation.REFERENCE, "the reference engine takes no part in a handoff");
-        int mask = auditedExecutor instanceof ComparingExecutor compared
-                ? compared.getReturnLossMask()
-                : ((ProductionExecutor) auditedExecutor).getEngine().getReturnLossMask();
-        int activeVersion = driver.queryExchange().rulesVersion();
-        int version = Math.max(minVersion, executor.getMinRulesVersion());
-        while (!ReturnLoss.describeLosses(mask, activeVersion, version).isEmpty()) {
-            version++;
-        }
-        executor.setRulesVersion(version);
-        return version;
     }
 
     int getRestoreIntervalBatches() {

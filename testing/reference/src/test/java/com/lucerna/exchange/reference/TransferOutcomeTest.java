@@ -6,7 +6,6 @@ import static com.lucerna.exchange.reference.driver.OwnerCommands.encodeTransfer
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
@@ -149,47 +148,6 @@ final class TransferOutcomeTest extends ScenarioSupport {
                             ResultCode.ALREADY_EXISTS);
         }
         assertThat(driver.queryAccount(A).withdrawnTotal()).isEqualTo(2);
-    }
-
-    @Test
-    void anIdOutlastsAReturnToEarlierRules() {
-        EncodedMessage command = Kind.WITHDRAWAL.encodeCommand(1, "a");
-        sendCommand(command);
-        returnWithoutConsent(RulesVersion.V5);
-        driver.advanceTimeWithoutOutage(RETENTION_MS);
-        executor.setRulesVersion(RulesVersion.V6);
-        sendCommand(command);
-        assertThat(driver.queryAccount(A).withdrawnTotal())
-                .as("withdrawn total")
-                .isEqualTo(1);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-engine-lead-09-return-forgets-transfer-ids", message = "withdrawn total")
-    void withdrawalIdOutlastsAReturnWithConsent() {
-        repeatAfterReturnWithConsent(Kind.WITHDRAWAL);
-
-        assertThat(driver.queryAccount(A).withdrawnTotal())
-                .as("withdrawn total")
-                .isEqualTo(1);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-engine-lead-09-return-forgets-transfer-ids", message = "cash of the sub-account")
-    void transferIdOutlastsAReturnWithConsent() {
-        repeatAfterReturnWithConsent(Kind.TRANSFER);
-
-        assertThat(getCash(SUB_ACCOUNT_ID)).as("cash of the sub-account").isEqualTo(1);
-    }
-
-    /** A handoff with the administrator's consent sets the rules version whatever the state loses. */
-    private void repeatAfterReturnWithConsent(Kind kind) {
-        EncodedMessage command = kind.encodeCommand(1, "a");
-        assertThat(sendCommand(command).code()).isEqualTo(ResultCode.OK);
-        executor.setRulesVersion(RulesVersion.V5);
-        driver.advanceTimeWithoutOutage(RETENTION_MS);
-        executor.setRulesVersion(RulesVersion.V6);
-        sendCommand(command);
     }
 
     /** The executor compares each result with the reference engine's, and the state with that of a restored engine. */

@@ -80,11 +80,6 @@ final class TradingEngine implements Engine {
     }
 
     @Override
-    public int getReturnLossMask() {
-        return state.getReturnLossMask();
-    }
-
-    @Override
     public void setRulesVersion(int rulesVersion) {
         batchExecutor.setRulesVersion(RulesVersion.checkSupported(rulesVersion));
     }

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.IdLimits;
-import com.lucerna.exchange.engine.ReturnLoss;
 import com.lucerna.exchange.engine.Rules;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
@@ -85,23 +84,8 @@ public final class ExchangeState {
         return rules;
     }
 
-    /** Returns the {@linkplain ReturnLoss#toMask mask} of the state that {@link #setRulesVersion} can drop. */
-    public int getReturnLossMask() {
-        boolean hasClaims = GlobalRecord.INSURANCE_CLAIM_TOTAL.get(global) > 0;
-        return ReturnLoss.PERMANENT_TRANSFER_IDS.toMask(idempotency.hasPermanentEntries())
-                | ReturnLoss.RECENT_TRANSFER_IDS.toMask(idempotency.hasTransfers())
-                | ReturnLoss.INSURANCE_DRAWS.toMask(InsuranceDraws.computeTotal(this) > 0 || hasClaims)
-                | ReturnLoss.CLAIM_COVERS.toMask(hasClaims)
-                | ReturnLoss.ORDER_COLLATERAL.toMask(marginSettings.getCollateralAccountCount() > 0);
-    }
-
-    /** Returns the earliest rules version to which the state can be converted. */
+    /** Returns the earliest rules version that a stored return can have selected in this state. */
     public int getMinRulesVersion() {
-        return InsuranceDraws.hasDefaultLimits(this) ? getMinReplayVersion() : RulesVersion.V5;
-    }
-
-    /** Omits the insurance cap, because the logs of earlier releases can have a return that reset it. */
-    private int getMinReplayVersion() {
         // Every sub-account, created key and risk control comes from a key with one of these scopes.
         if (sessions.hasOwnerScopes
                 || feeTiers.table.getRecordCount() > 0
@@ -127,9 +111,12 @@ public final class ExchangeState {
                 || openOrders.voided.hasSparedStops();
     }
 
-    /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
+    /**
+     * Only a stored log has returns to an earlier version, all from version 6 or earlier, so later state needs no conversion. A return
+     * clears the fields that its snapshots omit, so that a restored state is equal.
+     */
     public void setRulesVersion(int rulesVersion) {
-        if (rulesVersion < getMinReplayVersion()) {
+        if (rulesVersion < getMinRulesVersion()) {
             throw new IllegalArgumentException(
                     "the ids or orders in use exceed the limits of rulesVersion=" + rulesVersion);
         }

@@ -41,7 +41,6 @@ public final class IdempotencyTable {
 
     private int totalOrderlessCount;
     private int totalPermanentCount;
-    private int totalTransferCount;
 
     IdempotencyTable(Store store, long global) {
         this.global = global;
@@ -274,15 +273,6 @@ public final class IdempotencyTable {
         }
     }
 
-    boolean hasPermanentEntries() {
-        return totalPermanentCount > 0;
-    }
-
-    /** An expired entry counts until it is freed. */
-    boolean hasTransfers() {
-        return totalTransferCount > 0;
-    }
-
     long getLiveBytes() {
         return table.getLiveBytes() + entryByKey.getLiveBytes();
     }
@@ -315,7 +305,6 @@ public final class IdempotencyTable {
 
     private void addCount(long entry, int change) {
         int accountId = IdempotencyRecord.ACCOUNT_ID.get(entry);
-        totalTransferCount += IdempotencyRecord.ORDER_ID.get(entry) < NO_ORDER_ID ? change : 0;
         if (isPermanent(entry)) {
             UnsafeApi.putInt(
                     getCountAddress(permanentCounts, accountId), getCount(permanentCounts, accountId) + change);

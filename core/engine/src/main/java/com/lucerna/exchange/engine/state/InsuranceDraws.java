@@ -23,10 +23,6 @@ public final class InsuranceDraws {
 
     private InsuranceDraws() {}
 
-    static boolean hasDefaultLimits(ExchangeState state) {
-        return getCapPpm(state) == DEFAULT_CAP_PPM && getWindowMs(state) == DEFAULT_WINDOW_MS;
-    }
-
     public static long getCapPpm(ExchangeState state) {
         long capPpm = GlobalRecord.INSURANCE_CAP_PPM.get(state.global);
         return capPpm == 0 ? DEFAULT_CAP_PPM : capPpm;

@@ -190,8 +190,6 @@ public final class EngineAgent implements Agent {
         slot.nextDeadlineMs = engine.getNextDeadlineMs();
         engine.readTimes(slot.times);
         slot.depositCursor = engine.getDepositCursor();
-        slot.minRulesVersion = engine.getMinRulesVersion();
-        slot.returnLossMask = engine.getReturnLossMask();
         slot.memoryBytes = engine.getMemoryBytes();
         slot.epochSchedule = engine.getEpochSchedule();
     }

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.engine.ReturnLoss;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
@@ -18,7 +17,6 @@ import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.replication.state.HandoffPlan;
 import com.lucerna.exchange.replication.state.LogEntry;
 import java.nio.ByteOrder;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -29,9 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class HandoffCoordinator implements EpochEnder {
     /** Starts the reason for an ABORT that preceded SEAL, and so paused nothing. Earlier releases report the same text. */
     public static final String LAG_REASON_PREFIX = "the new cluster's lagMs=";
-
-    /** The option of the commands that send a {@code ReturnConsent}. */
-    public static final String CONSENT_OPTION = "--accept-loss";
 
     private static final Logger LOG = LoggerFactory.getLogger(HandoffCoordinator.class);
     private static final int ID_ENTRY_BYTES = LogEntry.HEADER_BYTES + Long.BYTES;
@@ -60,7 +55,6 @@ public final class HandoffCoordinator implements EpochEnder {
     private final SuccessorClaims successorClaims;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + HandoffPlan.ENCODED_BYTES]);
     private long cancelledId;
-    private long consentedId;
     private long sealTerm = -1;
     private long sealIndex;
     private long sealTimeNs;
@@ -104,21 +98,6 @@ public final class HandoffCoordinator implements EpochEnder {
         cancelledId = announcementId;
     }
 
-    /** Records that the administrator accepts the {@linkplain ReturnLoss losses} of a handoff. A restart forgets it. */
-    public void recordConsent(long announcementId) {
-        consentedId = announcementId;
-    }
-
-    public long getConsentedId() {
-        return consentedId;
-    }
-
-    /** Returns the reason for refusing a return to {@code rulesVersion} without consent. */
-    public static String formatLosses(int rulesVersion, List<String> losses) {
-        return "a return to rulesVersion=" + rulesVersion + " drops " + String.join("; and ", losses)
-                + ". To accept that, announce it with " + CONSENT_OPTION;
-    }
-
     /** On the active leader, appends the ANNOUNCE, COMMIT or ABORT that is due, and returns whether it did. */
     public boolean advanceHandoff(long nowNs) {
         successorClaims.judgeClaims();
@@ -135,21 +114,10 @@ public final class HandoffCoordinator implements EpochEnder {
         if (cancelledId == state.getPlan().announcementId()) {
             return appendAbort("the administrator cancelled it");
         }
-        // COMMIT waits until SEAL is hashed, so these checks also see the final state.
-        if (state.getPlan().rulesVersion() < hasher.getEngineStatus().getMinRulesVersion()) {
+        if (state.getPlan().rulesVersion() < state.getRulesVersion()) {
             return appendAbort(
-                    "the markets, accounts, keys, sessions, orders or insurance cap exceed the limits of rulesVersion="
-                            + state.getPlan().rulesVersion());
-        }
-        if (state.getPlan().rulesVersion() < state.getRulesVersion()
-                && consentedId != state.getPlan().announcementId()) {
-            List<String> losses = ReturnLoss.describeLosses(
-                    hasher.getEngineStatus().getReturnLossMask(),
-                    state.getRulesVersion(),
-                    state.getPlan().rulesVersion());
-            if (!losses.isEmpty()) {
-                return appendAbort(formatLosses(state.getPlan().rulesVersion(), losses));
-            }
+                    "the new cluster has rules_version=" + state.getPlan().rulesVersion()
+                            + ", and the exchange runs rulesVersion=" + state.getRulesVersion());
         }
         if (state.getPlan().adoptsState() && standbys.getArchivePin().isRegistrationOverdue(nowNs)) {
             return appendAbort(

@@ -16,8 +16,6 @@ public final class EngineStatus {
     private long nextDeadlineMs = Engine.NO_DEADLINE;
     private long depositCursor;
     private long memoryBytes;
-    private int minRulesVersion;
-    private int returnLossMask;
     private @Nullable EpochSchedule epochSchedule;
 
     void copyFrom(Slot slot) {
@@ -29,8 +27,6 @@ public final class EngineStatus {
         nextDeadlineMs = slot.nextDeadlineMs;
         depositCursor = slot.depositCursor;
         memoryBytes = slot.memoryBytes;
-        minRulesVersion = slot.minRulesVersion;
-        returnLossMask = slot.returnLossMask;
         epochSchedule = slot.epochSchedule;
     }
 
@@ -63,16 +59,6 @@ public final class EngineStatus {
     /** See {@link Engine#getMemoryBytes}. */
     public long getMemoryBytes() {
         return memoryBytes;
-    }
-
-    /** See {@link Engine#getMinRulesVersion}. */
-    public int getMinRulesVersion() {
-        return minRulesVersion;
-    }
-
-    /** See {@link Engine#getReturnLossMask}. */
-    public int getReturnLossMask() {
-        return returnLossMask;
     }
 
     public long getDepositCursor() {

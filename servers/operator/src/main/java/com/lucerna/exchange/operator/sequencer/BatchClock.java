@@ -87,9 +87,7 @@ final class BatchClock {
     long readRequestTimeMs(ClusterState state) {
         tryAdvanceTime(state);
         long presentSteadyMs = clock.getSteadyMs();
-        // A request that is stamped now may execute under the announced rules.
-        int nextRulesVersion = state.getPhase().isPending() ? state.getPlan().rulesVersion() : rulesVersion;
-        return Math.min(rulesVersion, nextRulesVersion) >= RulesVersion.V5 && presentSteadyMs != SharedClock.NO_TIME
+        return rulesVersion >= RulesVersion.V5 && presentSteadyMs != SharedClock.NO_TIME
                 ? executedTimes.requestMs + presentSteadyMs - executedTimes.steadyMs
                 : 0;
     }

@@ -23,7 +23,6 @@ import com.lucerna.exchange.protocol.sbe.LossDeclarationDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
 import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
-import com.lucerna.exchange.protocol.sbe.ReturnConsentDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
@@ -75,7 +74,6 @@ public final class OrderPort extends FrameListener {
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private Consumer<Frame> handoffFrameHandler = _ -> {};
     private Runnable leadershipRequestHandler = () -> {};
-    private LongConsumer returnConsentHandler = _ -> {};
     private BooleanSupplier majorityCheck = () -> false;
     private Set<Integer> excludedGateways = Set.of();
     private volatile GatewaySet offeredGateways;
@@ -151,11 +149,6 @@ public final class OrderPort extends FrameListener {
 
     public void setLeadershipRequestHandler(Runnable handler) {
         leadershipRequestHandler = handler;
-    }
-
-    /** {@code handler} gets the announcement id of each {@code ReturnConsent}. */
-    public void setReturnConsentHandler(LongConsumer handler) {
-        returnConsentHandler = handler;
     }
 
     public void startListening(OrderNetworks networks) {
@@ -352,9 +345,6 @@ public final class OrderPort extends FrameListener {
         } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
                 && frame.getTemplateId() == LeadershipRequestDecoder.TEMPLATE_ID) {
             leadershipRequestHandler.run();
-        } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
-                && frame.getTemplateId() == ReturnConsentDecoder.TEMPLATE_ID) {
-            returnConsentHandler.accept(frame.decode(new ReturnConsentDecoder()).announcementId());
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
             ShardHelloDecoder hello = frame.decode(helloDecoder);

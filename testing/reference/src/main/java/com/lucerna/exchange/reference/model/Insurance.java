@@ -52,10 +52,6 @@ final class Insurance {
         this.state = state;
     }
 
-    boolean hasDefaultLimits() {
-        return capPpm == DEFAULT_CAP_PPM && windowMs == DEFAULT_WINDOW_MS;
-    }
-
     long computeCap() {
         return Arithmetic.applyPpmFloor(state.fund.cash - reserve + computeDrawnTotal(), capPpm);
     }

@@ -304,7 +304,6 @@ public final class ReferenceEngine implements BatchExecutor {
         if (!state.ownership.tiers.isEmpty()
                 || !state.marginSettings.isEmpty()
                 || state.hasStopTerms
-                || !state.insurance.hasDefaultLimits()
                 || state.keys.values().stream()
                         .anyMatch(key -> ScopesDecoder.risk(key.scopes()) || ScopesDecoder.manage(key.scopes()))) {
             return RulesVersion.V5;

@@ -7,7 +7,6 @@ import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.Scope;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -31,11 +30,10 @@ final class LargeIdsTest {
     Path directory;
 
     @Test
-    void highestIdsTradeRestartAndWithdrawAndBlockAReturnToEarlierRules() throws IOException {
+    void highestIdsTradeRestartAndWithdraw() throws IOException {
         try (var trading = new TradingExchange(directory.resolve("exchange"))) {
             trading.startTrading();
             listAllMarkets(trading.exchange);
-            checkHandoffIsAborted(trading);
 
             trading.exchange.administer(new AdminCommands()
                     .setAccount(ACCOUNT_ID, 0, 0)
@@ -84,19 +82,6 @@ final class LargeIdsTest {
                 commands = new AdminCommands();
             }
         }
-    }
-
-    private static void checkHandoffIsAborted(TradingExchange trading) {
-        trading.runCommand("upgrade", "run", "--rules-version", RulesVersion.V5).expectSuccess();
-        assertThat(trading.runCommand("upgrade", "run", "--rules-version", RulesVersion.V4)
-                        .expectFailure())
-                .contains("exceed the limits of rulesVersion=4");
-        trading.runCommand("upgrade", "retire", "--generation", 3).expectSuccess();
-        Waits.waitUntil(
-                "the registry has the abort",
-                TestExchange.TIMEOUT,
-                () -> trading.registry.getClusters().findPending().isEmpty());
-        trading.runCommand("upgrade", "run").expectSuccess();
     }
 
     private static void tradeOneLot(TradingExchange trading, ExchangeClient buyer, long expectedLots) {

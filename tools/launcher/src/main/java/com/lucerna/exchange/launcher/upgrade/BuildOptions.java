@@ -63,7 +63,7 @@ final class BuildOptions {
         if (activeVersion > newestVersion) {
             throw new UserInputException("the release has no rulesVersion above " + newestVersion
                     + ", and the active cluster runs rulesVersion=" + activeVersion
-                    + "; first upgrade to the present release with --rules-version " + (activeVersion - 1));
+                    + "; the rules never go back");
         }
         if (requestedVersion != null && requestedVersion > newestVersion) {
             throw new UserInputException(

@@ -62,7 +62,6 @@ public final class Upgrade {
     private final Deployment deployment;
     private final Registry registry;
     private boolean adoptsState;
-    private boolean acceptsLoss;
 
     public Upgrade(LocalCluster cluster) {
         this(cluster, HttpRegistry.createClient(cluster.getDeployment()));
@@ -77,12 +76,6 @@ public final class Upgrade {
     /** Sets whether the clusters that this object creates {@linkplain ClusterConfig#adoptsState adopt the state}. */
     public Upgrade setAdoptsState(boolean isAdopting) {
         adoptsState = isAdopting;
-        return this;
-    }
-
-    /** Sets whether this object's handoffs to earlier rules may drop state. */
-    public Upgrade setAcceptsLoss(boolean isAccepting) {
-        acceptsLoss = isAccepting;
         return this;
     }
 
@@ -143,10 +136,9 @@ public final class Upgrade {
         int activeGeneration = findActiveGeneration();
         checkNoHandoffPending(activeGeneration);
         int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
-        if (rulesVersion < activeRulesVersion - 1) {
-            throw new UserInputException(
-                    "rulesVersion=" + rulesVersion + " is more than one step below the active rulesVersion="
-                            + activeRulesVersion + "; go back one release at a time");
+        if (rulesVersion < activeRulesVersion) {
+            throw new UserInputException("rulesVersion=" + rulesVersion + " is below the active rulesVersion="
+                    + activeRulesVersion + ", and the rules never go back");
         }
         deployment.loadManifest().getSiteLayout().checkMajority("operators", hosts);
         if (adoptsState && activeRulesVersion <= RulesVersion.V4) {
@@ -250,12 +242,6 @@ public final class Upgrade {
                 standby.rulesVersion(),
                 handoffEpoch,
                 standby.adoptsState());
-        var consent = new ReturnConsent(cluster, standby.sourceGeneration(), standby.rulesVersion());
-        if (acceptsLoss) {
-            consent.sendConsent(announcement.id());
-        } else {
-            consent.checkUnneeded();
-        }
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
             approveWithLocalKeys(standby, announcement.id());

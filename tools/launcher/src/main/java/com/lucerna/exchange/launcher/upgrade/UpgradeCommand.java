@@ -13,7 +13,6 @@ import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.BundleInstaller;
 import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
-import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,16 +42,13 @@ public final class UpgradeCommand implements Subcommand {
     void runUpgrade(
             @Mixin DeploymentOption deployment,
             @Mixin BuildOptions build,
-            @Option(names = "--timeout-s", paramLabel = "SECONDS", defaultValue = "7200") long timeoutS,
-            @Option(names = HandoffCoordinator.CONSENT_OPTION, description = ReturnConsent.OPTION_DESCRIPTION)
-                    boolean acceptsLoss)
+            @Option(names = "--timeout-s", paramLabel = "SECONDS", defaultValue = "7200") long timeoutS)
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment).setArchiveStartTimeout(Duration.ofSeconds(timeoutS));
         SettingsCheck.checkAllTables(cluster.getDeployment());
         boolean isEarlierRelease = build.isEarlierRelease();
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
                 .setAdoptsState(build.adoptsState())
-                .setAcceptsLoss(acceptsLoss)
                 .setRestartsArchives(!isEarlierRelease)
                 .upgradeServers(
                         build.getOperatorCount(cluster),
@@ -172,10 +168,8 @@ public final class UpgradeCommand implements Subcommand {
             @Option(
                             names = "--force",
                             description = "Announce before it is ready. If it is late, the handoff is aborted.")
-                    boolean isForced,
-            @Option(names = HandoffCoordinator.CONSENT_OPTION, description = ReturnConsent.OPTION_DESCRIPTION)
-                    boolean acceptsLoss) {
-        var upgrade = new Upgrade(attachCluster(deployment)).setAcceptsLoss(acceptsLoss);
+                    boolean isForced) {
+        var upgrade = new Upgrade(attachCluster(deployment));
         UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findStandbyGeneration() : generation);
         if (!status.isReadyForAnnouncement() && !isForced) {
             throw new UserInputException("the new cluster is not ready for an announcement: " + status.describe());

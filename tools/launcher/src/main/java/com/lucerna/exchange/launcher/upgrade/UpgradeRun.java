@@ -32,7 +32,6 @@ public final class UpgradeRun {
     private UpgradeStatus.@Nullable Stage reportedStage;
     private long reportedNs;
     private boolean restartsArchives;
-    private boolean acceptsLoss;
 
     /** Creates a run that writes lines to {@code progress}, and fails if it takes longer than {@code timeout}. */
     public UpgradeRun(LocalCluster cluster, Duration timeout, Consumer<String> progress) {
@@ -45,13 +44,6 @@ public final class UpgradeRun {
     /** See {@link Upgrade#setAdoptsState}. */
     public UpgradeRun setAdoptsState(boolean adoptsState) {
         upgrade.setAdoptsState(adoptsState);
-        return this;
-    }
-
-    /** See {@link Upgrade#setAcceptsLoss}. */
-    public UpgradeRun setAcceptsLoss(boolean isAccepting) {
-        acceptsLoss = isAccepting;
-        upgrade.setAcceptsLoss(isAccepting);
         return this;
     }
 
@@ -77,9 +69,6 @@ public final class UpgradeRun {
     }
 
     private int replaceCluster(int operatorCount, JavaLauncher launcher, int rulesVersion) {
-        if (!acceptsLoss) {
-            new ReturnConsent(cluster, upgrade.findActiveGeneration(), rulesVersion).checkUnneeded();
-        }
         FirstArchive.startIfRequired(cluster, upgrade.findActiveGeneration());
         int generation = upgrade.startOrFindStandby(operatorCount, launcher, rulesVersion);
         for (int abortCount = 0; !attemptHandoff(generation); ) {

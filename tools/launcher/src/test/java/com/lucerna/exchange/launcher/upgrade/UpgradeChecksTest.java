@@ -129,9 +129,9 @@ class UpgradeChecksTest {
 
     @Test
     void refusesAReleaseThatLacksTheActiveOrTheRequestedRules() {
-        assertThatThrownBy(() -> BuildOptions.selectRulesVersion(null, 3, 4)).hasMessageContaining("--rules-version 3");
+        assertThatThrownBy(() -> BuildOptions.selectRulesVersion(null, 3, 4)).hasMessageContaining("never go back");
         assertThatThrownBy(() -> BuildOptions.selectRulesVersion(5, 4, 4)).hasMessageContaining("exceeds");
-        assertThat(BuildOptions.selectRulesVersion(3, 4, 4)).isEqualTo(3);
+        assertThat(BuildOptions.selectRulesVersion(3, 4, 3)).isEqualTo(3);
         assertThat(BuildOptions.selectRulesVersion(null, 3, 3)).isEqualTo(3);
     }
 
