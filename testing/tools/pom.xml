@@ -31,7 +31,6 @@
                   <include>*:lucerna-simulator</include>
                   <include>*:lucerna-loadgen</include>
                   <include>*:lucerna-benchmarks</include>
-                  <include>*:HdrHistogram</include>
                   <include>*:jackson-dataformat-cbor</include>
                 </includes>
               </artifactSet>

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The recent rate and latency of results, from the differences between readings of the gateways' histograms. */
 final class LoadHistory {
     /**
-     * Latencies are the upper bounds of histogram buckets, which are up to 1.5 times apart, or null without a result. The
+     * Latencies are the upper bounds of histogram buckets, which are up to 6.25% apart, or null without a result. The
      * rate is null unless a gateway has answered twice in a row.
      */
     record Sample(
