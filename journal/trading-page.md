@@ -24,3 +24,17 @@ From Chromium, on the demo at a load average of about 100, the medians of 21 cal
 Two faults are fixed, each with a scenario that failed before. The pending request of a closed tab waited for a reload of another. Without the registry, a reloaded page
 could neither withdraw nor revoke a key, and a pending deposit blocked both. A clock that is an hour ahead and bad amounts were handled correctly.
 A tab now also reloads when another removes the key, which has no scenario.
+
+## Requests of a closed page
+
+A model tester doubled an order: its gateway froze, the page was reloaded, the user placed the order again at another gateway's address, and then reopened the first within 60 s.
+Each address has its own `localStorage`, so the second page could not show the stored request, and the first sent it unasked.
+
+| Option | Result |
+| --- | --- |
+| Resume only in the same tab, by `sessionStorage` | Rejected. It survives a visit to the other address in that tab |
+| Always ask | Safe, but asks about requests that have executed, and offers Discard for them |
+| **Ask, and meanwhile look the outcome up** | Chosen. An order is read by its client order id. The repeat of an owner's request cannot execute once its nonce has expired, so it is a lookup too, and Discard waits for its answer |
+
+The guard against double clicks dropped every click within 30 px and 700 ms, which included the next row's Cancel. It now drops those inside the first button's area.
+That alone would cancel the wrong order, because the first row is gone after about 100 ms and the third moves under the pointer. So a table keeps its rows for 700 ms after a click.

@@ -143,7 +143,7 @@ test("places an order once whose reply is lost, across a reload", async () => {
   await waitForText(page, "#requests .pending", /outcome not yet known/);
   await waitForText(page, "#orders", /91\.00/);
   await page.reload();
-  await waitForText(page, "#requests .pending", /outcome not yet known/);
+  await waitForText(page, "#requests .done", /LIMIT BUY 1 BTCUSDT: done/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.locator("#requests .pending").waitFor({ state: "detached" });
   await completeForm("order", { quantity: 1, price: 92 });
@@ -338,12 +338,52 @@ describe("a second user", () => {
     assert.equal(await readText(page, "#requests .failed"), "");
   });
 
+  test("cancels the orders of two adjacent rows for two quick clicks", async () => {
+    for (const price of [95, 96, 97]) await completeForm("order", { side: "BUY", type: "LIMIT", quantity: 1, price });
+    await waitForRowCount("orders", 3);
+    const lastRowText = await page.locator("#orders tr").last().textContent();
+    await page.locator("#orders").evaluate((element) => element.scrollIntoView({ block: "center" }));
+    const boxes = await Promise.all([0, 1].map((index) => page.locator("#orders button").nth(index).boundingBox()));
+    const devTools = await page.context().newCDPSession(page);
+    await waitForClickInterval();
+    await listRequests();
+    // The clicks are near the rows' common edge, and the page handles the second after the first cancel's reply.
+    await page.evaluate(() => {
+      const { setTimeout } = window;
+      window.setTimeout = (action, delayMs) => setTimeout(action, delayMs === 700 ? 10_000 : delayMs);
+      window.restoreTimers = () => (window.setTimeout = setTimeout);
+    });
+    const startTimeMs = Date.now();
+    for (const [index, y] of [boxes[0].y + boxes[0].height - 3, boxes[1].y + 3].entries()) {
+      const event = {
+        x: boxes[0].x + 10,
+        y,
+        button: "left",
+        clickCount: 1,
+        timestamp: (startTimeMs + 200 * index) / 1e3,
+      };
+      for (const type of ["mousePressed", "mouseReleased"])
+        await devTools.send("Input.dispatchMouseEvent", { type, ...event });
+      await waitForOutcomes();
+      await page.evaluate(() => window.restoreTimers());
+      await sleep(500);
+    }
+    await devTools.detach();
+
+    assert.equal((await listRequests()).length, 2);
+    await waitForRowCount("orders", 1);
+    assert.equal(await page.locator("#orders tr").last().textContent(), lastRowText);
+    await clickButton(page.locator("#orders button"));
+    await waitForRowCount("orders", 0);
+  });
+
   test("shows each key's secret until it is revoked, and revokes one key for a double click", async () => {
     await dropReplies("**/lucerna/v1/keys?*", "POST");
     await submitForm("add-key");
     await waitForText(page, "#requests .pending", /outcome not yet known/);
     await page.reload();
     await page.unrouteAll({ behavior: "ignoreErrors" });
+    await clickButton(page.getByRole("button", { name: "Send again" }));
     await waitForText(page, "#new-key", /Secret: \S+/);
     await waitForRowCount("keys", 1);
     await repeatInput("#add-key button", () => waitForRowCount("keys", 2));
@@ -370,7 +410,7 @@ describe("a second user", () => {
     await saveScreenshot(page, "trading-page-paused");
     await page.setViewportSize({ width: 1280, height: 800 });
     await clickButton(page.locator(".pending", { hasText: "MARKET" }).getByText("Discard"));
-    await dismissFailure(/no longer sent/);
+    await dismissFailure(/no longer sent, but it may have executed/);
     await clickButton(page.getByRole("button", { name: "Send again" }));
     await waitForText(page, "#transfers", /DEPOSIT 50\.0/);
     await page.reload();
@@ -455,22 +495,47 @@ test("stays at a refusing gateway if no other reaches the operators", async () =
   assert.equal(origins.size, 1);
 });
 
+test("offers no Discard for a withdrawal that has executed, and finds its outcome", async () => {
+  // The nonce is 45 s old when it is made, so it soon expires.
+  await dropReplies("**/withdraw/apply?*", "POST");
+  await page.evaluate(() => {
+    const getTimeMs = Date.now;
+    const form = document.getElementById("withdraw");
+    form.addEventListener("submit", () => (Date.now = () => getTimeMs() - 45_000), { capture: true });
+    const { setItem } = Storage.prototype;
+    Storage.prototype.setItem = function (key, value) {
+      if (key.startsWith("request:")) Date.now = getTimeMs;
+      setItem.call(this, key, value);
+    };
+  });
+  await submitForm("withdraw", { amount: 2 });
+  await waitForText(page, "#transfers", /WITHDRAWAL -2\.000000/);
+  await waitForText(page, "#requests .pending", /Paused, outcome not known: Withdraw 2/);
+  assert.equal(await page.getByRole("button", { name: "Discard" }).count(), 0);
+
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+
+  await waitForText(page, "#requests .done", /Withdraw 2: done/);
+  assert.equal(await page.locator("#transfers tr", { hasText: "-2.000000" }).count(), 1);
+  await page.reload();
+});
+
 test("shows a paused withdrawal in each tab, and executes it once if the user sends it again", async () => {
   const otherTab = await page.context().newPage();
   await otherTab.goto(pageUrl);
-  await waitForText(otherTab, "#balances", /Equity 100\.00/);
-  // The request is 70 s old when it is made, and no attempt arrives.
+  await waitForText(otherTab, "#balances", /Equity 98\.00/);
+  // The request is 65 s old when it is made, and no attempt arrives.
   await page.route(/\/v1\/(time|capital\/withdraw\/apply)\?/, (route) => route.abort());
   await page.evaluate(() => {
     const getTimeMs = Date.now;
-    Date.now = () => getTimeMs() - 70_000;
+    Date.now = () => getTimeMs() - 65_000;
   });
   await submitForm("withdraw", { amount: 7 });
   await waitForText(otherTab, "#requests .pending", /Paused.*Withdraw 7/);
   await page.goto("about:blank");
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.goto(pageUrl);
-  await waitForText(page, "#requests .pending", /Paused.*Withdraw 7/);
+  await waitForText(page, "#requests .pending", /Paused, not executed: Withdraw 7/);
   pausedEntries = await page.evaluate(() => Object.entries(localStorage));
 
   await clickButton(page.getByRole("button", { name: "Send again" }));
@@ -491,7 +556,7 @@ test("repeats the renewed withdrawal if a crash has restored the paused one in l
   await clickButton(page.getByRole("button", { name: "Send again" }));
 
   // The id is the account's withdrawn total.
-  assert.equal((await (await success).json()).id, "7000000");
+  assert.equal((await (await success).json()).id, "9000000");
   await page.locator("#requests .pending").waitFor({ state: "detached" });
   await page.context().close();
   page = firstUserPage;
@@ -542,7 +607,7 @@ test("closes the position, manages a key, withdraws and claims", async () => {
   await waitForText(page, "#income", /WITHDRAWAL -25\.000000/);
 });
 
-test("takes over the pending order of a tab that is closed", async () => {
+test("asks before it sends the pending order of a tab that is closed", async () => {
   pageUrl = `https://127.0.0.1:${deployment.listWebPorts()[1]}/`;
   const context = page.context();
   const [remaining, closing] = [await context.newPage(), await context.newPage()];
@@ -557,6 +622,14 @@ test("takes over the pending order of a tab that is closed", async () => {
   await waitForText(closing, "#requests .pending", /outcome not yet known/);
   await closing.close();
   page = remaining;
+  await waitForText(page, "#requests .pending", /Paused, outcome not known: LIMIT BUY 1/);
+  await page.reload();
+  await page.waitForResponse(/v1\/order\?.*origClientOrderId/);
+  await waitForText(page, "#orders", /91\.00/);
+  assert.equal(await countOrders("94.00"), 0);
+
+  await clickButton(page.getByRole("button", { name: "Send again" }));
+
   await waitForText(page, "#orders", /94\.00/);
   assert.equal(await countOrders("94.00"), 1);
 });

@@ -1,4 +1,8 @@
 // Text from the exchange reaches the document only as text nodes.
+export const DOUBLE_CLICK_MS = 700;
+/** The tables that keep their rows for now, each with its postponed update. @type {Map<string, { timer: number, render?: () => void }>} */
+const holdsByTableId = new Map();
+
 /** @param {string} id */
 export const getElement = (id) => /** @type {HTMLInputElement & HTMLFormElement} */ (document.getElementById(id));
 
@@ -13,11 +17,27 @@ export function createElement(tag, children, className = "") {
 export const createButton = (label, action) =>
   Object.assign(document.createElement("button"), { textContent: label, onclick: action });
 
+/** Postpones the updates of a table after a click, so that a quick second click meets the row that the user saw. @param {string} id */
+export function holdTable(id) {
+  const hold = holdsByTableId.get(id) ?? { timer: 0 };
+  clearTimeout(hold.timer);
+  hold.timer = setTimeout(() => {
+    holdsByTableId.delete(id);
+    hold.render?.();
+  }, DOUBLE_CLICK_MS);
+  holdsByTableId.set(id, hold);
+}
+
 /**
  * A row's first item is its class. Rows that have not changed keep their nodes, so a click on a button survives an update.
  * @param {string} id @param {string[]} headings @param {[string, ...(string | HTMLElement)[]][]} rows
  */
 export function renderTable(id, headings, rows) {
+  const hold = holdsByTableId.get(id);
+  if (hold) {
+    hold.render = () => renderTable(id, headings, rows);
+    return;
+  }
   const table = getElement(id);
   const nodes = [
     createElement(

@@ -1,34 +1,36 @@
 // Turns input into actions: each intent into one action, with the values that the user saw.
-import { createButton, getElement } from "./elements.js";
+import { DOUBLE_CLICK_MS, createButton, getElement, holdTable } from "./elements.js";
 import { showFailure } from "./notices.js";
 
-const DOUBLE_CLICK_MS = 700;
-const DOUBLE_CLICK_RADIUS_PX = 30;
 /** @type {Set<string>} */
 const pendingButtonIds = new Set();
 
 /**
  * Drops the second click of a double click on a button, whichever element is under the pointer by then. Enter and Space
- * dispatch clicks too. The times are those of the input events, so a busy page does not lengthen the interval.
+ * dispatch clicks too. A click outside that button's area is another action. The times are those of the input events, so a busy page does not lengthen the interval.
  */
 export function suppressRepeatedClicks() {
-  /** @type {MouseEvent | undefined} */
-  let buttonClick;
+  /** @type {{ button: Element, area: DOMRect, timeStamp: number } | undefined} */
+  let lastClick;
   const dropEvent = (/** @type {Event} */ event) => {
     event.preventDefault();
     event.stopPropagation();
   };
   const filterClick = (/** @type {MouseEvent} */ click) => {
     if (!click.isTrusted) return;
+    const { x, y, detail, timeStamp } = click;
+    const button = /** @type {Element} */ (click.target).closest("button");
+    const isInside = (/** @type {DOMRect} */ area) =>
+      detail > 0 && x >= area.left - 1 && x <= area.right && y >= area.top - 1 && y <= area.bottom;
     const isRepeat =
-      buttonClick &&
-      (click.detail > 1 ||
-        (click.timeStamp - buttonClick.timeStamp < DOUBLE_CLICK_MS &&
-          (click.detail === 0 ||
-            buttonClick.detail === 0 ||
-            Math.hypot(click.x - buttonClick.x, click.y - buttonClick.y) < DOUBLE_CLICK_RADIUS_PX)));
-    if (isRepeat) dropEvent(click);
-    else buttonClick = /** @type {Element} */ (click.target).closest("button") ? click : undefined;
+      lastClick &&
+      (detail > 1 ||
+        (timeStamp - lastClick.timeStamp < DOUBLE_CLICK_MS &&
+          (button === lastClick.button || isInside(lastClick.area))));
+    if (isRepeat) return dropEvent(click);
+    lastClick = button ? { button, area: button.getBoundingClientRect(), timeStamp } : undefined;
+    const table = button?.closest("table");
+    if (table) holdTable(table.id);
   };
   addEventListener("click", filterClick, true);
   addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && dropEvent(event), true);

@@ -1,5 +1,6 @@
 // Requests that change something. Each is stored with its id before it is sent, and is repeated unchanged until its outcome is
-// known, also after a reload. So none is lost or takes effect twice. After a deadline, only the user can have it repeated.
+// known. So none is lost or takes effect twice. After a deadline, or once its page has closed, a request is paused: the user may
+// have entered it again elsewhere. The page then only looks up its outcome, until the user has it repeated.
 // One tab sends a request. Every tab shows it, and its buttons change the stored request.
 import { ApiError, callApi, callSigned, getServerTimeMs, session } from "./api.js";
 import { createButton } from "./elements.js";
@@ -9,11 +10,15 @@ import { loadRenewal, signText, storeRenewal } from "./owner.js";
 /**
  * @typedef {{ label: string, route: string, parameters: import("./api.js").Parameters, isSigned: boolean, isOwnerRequest?: boolean, ownerAction?: OwnerAction }} Request
  * @typedef {{ action: string, exchangeId: string }} OwnerAction
- * @typedef {Request & { createTimeMs: number, repeatTimeMs?: number }} StoredRequest
+ * @typedef {Request & { createTimeMs: number, repeatTimeMs?: number, isOrphaned?: boolean, expiry?: Expiry }} StoredRequest
+ * @typedef {"not executed" | "outcome not known"} Expiry what the exchange says of an owner's request that can no longer execute
  */
 const KEY_PREFIX = "request:";
 const RETRY_DELAY_MS = 500;
 const RETRY_PERIOD_MS = 60_000;
+const LOOKUP_DELAY_MS = 3_000;
+/** The exchange's limit of 60 s, and a margin for the error of this page's clock. */
+const NONCE_EXPIRY_MS = 65_000;
 const LOCK_RELEASE_DELAY_MS = 30_000;
 const [UNKNOWN_ORDER, NO_SUCH_ORDER] = [-2011, -2013];
 const UNKNOWN_OUTCOME_ADVICE = "An earlier attempt had no answer, so check your orders and history.";
@@ -44,9 +49,9 @@ function updateRequest(key, changes) {
   renderersByKey.get(key)?.();
 }
 
-/** A hidden tab's timers are slow, so a change of the request also ends the wait. @param {string} key */
-function waitForRetry(key) {
-  const signal = AbortSignal.timeout(RETRY_DELAY_MS);
+/** A hidden tab's timers are slow, so a change of the request also ends the wait. @param {string} key @param {number} delayMs */
+function waitForRetry(key, delayMs) {
+  const signal = AbortSignal.timeout(delayMs);
   return new Promise((resolve) => {
     signal.onabort = resolve;
     requestEvents.addEventListener(key, resolve, { signal });
@@ -54,13 +59,16 @@ function waitForRetry(key) {
 }
 
 /** @param {StoredRequest} request */
-const isOverdue = ({ createTimeMs, repeatTimeMs = createTimeMs }) => getServerTimeMs() > repeatTimeMs + RETRY_PERIOD_MS;
+const isPaused = ({ isOrphaned = false, createTimeMs, repeatTimeMs = createTimeMs }) =>
+  isOrphaned || getServerTimeMs() > repeatTimeMs + RETRY_PERIOD_MS;
 
 /** Shows a notice for as long as the request is stored. @param {string} key */
 function showPendingRequest(key) {
   if (renderersByKey.has(key)) return;
   const notice = showNotice("", "pending");
-  const repeatButton = createButton("Send again", () => updateRequest(key, { repeatTimeMs: getServerTimeMs() }));
+  const repeatButton = createButton("Send again", () =>
+    updateRequest(key, { repeatTimeMs: getServerTimeMs(), isOrphaned: false, expiry: undefined }),
+  );
   const discardButton = createButton("Discard", () => updateRequest(key));
   notice.append(repeatButton, discardButton);
   const renderNotice = () => {
@@ -71,14 +79,14 @@ function showPendingRequest(key) {
       return notice.remove();
     }
     const failure = failuresByKey.get(key);
-    const text = isOverdue(request)
-      ? `Paused, outcome not known: ${request.label}, of ${new Date(request.createTimeMs).toLocaleString()}. If you send it again, it executes at most once.`
+    const text = isPaused(request)
+      ? `Paused, ${request.expiry ?? "outcome not known"}: ${request.label}, of ${new Date(request.createTimeMs).toLocaleString()}. If you send it again, it executes at most once.`
       : failure === ""
         ? `Pending: ${request.label}`
         : `Pending, outcome not yet known: ${request.label} (${failure ?? "another tab sends it"})`;
     if (notice.children[0].textContent !== text) notice.children[0].textContent = text;
-    repeatButton.hidden = !isOverdue(request);
-    discardButton.hidden = failure === "" && !isOverdue(request);
+    repeatButton.hidden = !isPaused(request);
+    discardButton.hidden = request.isOwnerRequest ? !request.expiry : failure === "" && !isPaused(request);
   };
   const timer = setInterval(renderNotice, RETRY_DELAY_MS);
   renderersByKey.set(key, renderNotice);
@@ -119,6 +127,7 @@ export function resumeRequests() {
     showPendingRequest(key);
     runWithLock(key, () => {
       const request = loadRequest(key);
+      if (request) updateRequest(key, { isOrphaned: true });
       return request && settleRequest(key, request.label, true);
     });
   };
@@ -138,9 +147,20 @@ async function settleRequest(key, label, isUnknown) {
   failuresByKey.set(key, isUnknown ? "resumed" : "");
   showPendingRequest(key);
   /** @type {{ reply?: any, failure?: string }} */
-  let outcome = { failure: "no longer sent." };
-  for (let request; (request = loadRequest(key)); await waitForRetry(key)) {
-    if (isUnknown && isOverdue(request)) continue;
+  let outcome = { failure: "no longer sent, but it may have executed." };
+  let isKnownUnexecuted = false;
+  for (let request, delayMs = 0; (request = loadRequest(key)); await waitForRetry(key, delayMs)) {
+    isKnownUnexecuted = request.expiry === "not executed";
+    delayMs = RETRY_DELAY_MS;
+    if (isUnknown && isPaused(request)) {
+      const reply = await findReply(key, request).catch(() => undefined);
+      if (reply) {
+        outcome = { reply };
+        break;
+      }
+      if (JSON.stringify(request) === localStorage.getItem(key)) delayMs = LOOKUP_DELAY_MS;
+      continue;
+    }
     try {
       outcome = { reply: await sendRenewing(key, request) };
       break;
@@ -155,6 +175,7 @@ async function settleRequest(key, label, isUnknown) {
       renderersByKey.get(key)?.();
     }
   }
+  if (isKnownUnexecuted) [outcome, isUnknown] = [{ failure: "discarded. It has not executed." }, false];
   failuresByKey.delete(key);
   updateRequest(key);
   showOutcome({ label, ...outcome, isUnknown });
@@ -164,7 +185,33 @@ async function settleRequest(key, label, isUnknown) {
 }
 
 /**
- * The nonce of a paused request has expired. If the user sends that again, it gets a new one, but only once the exchange has
+ * Returns the reply of a paused request that has executed, by a call that cannot execute it. The repeat of an owner's request is
+ * such a call once its nonce has expired.
+ * @param {string} key @param {StoredRequest} request @returns {Promise<any>}
+ */
+async function findReply(key, request) {
+  const { newClientOrderId, nonce } = request.parameters;
+  if (newClientOrderId) return findOrder(request);
+  if (!request.isOwnerRequest || request.expiry) return;
+  const renewal = await loadRenewal(key, nonce);
+  if (renewal) return updateRequest(key, { parameters: renewal });
+  if (getServerTimeMs() < Number(nonce) + NONCE_EXPIRY_MS) return;
+  // The exchange says that a request never executes from its second rejection on.
+  return sendAttempt(request)
+    .catch(() => sendAttempt(request))
+    .catch((error) => {
+      if (error.isUnknown || error.isRefusal || loadRequest(key)?.repeatTimeMs !== request.repeatTimeMs) return;
+      const isUndecided = error.message.includes("STALE_NONCE") && !error.message.includes("never executes");
+      updateRequest(key, { expiry: isUndecided ? "outcome not known" : "not executed" });
+    });
+}
+
+/** @param {StoredRequest} request */
+const findOrder = ({ parameters: { symbol, newClientOrderId } }) =>
+  callSigned("GET /fapi/v1/order", { symbol, origClientOrderId: newClientOrderId });
+
+/**
+ * The nonce of a paused request may have expired. If the user sends that again, it gets a new one, but only once the exchange has
  * said that the old one never executes. It says so from the second rejection on.
  * A crash can restore an earlier nonce in localStorage, which is flushed late. So each nonce has at most one renewal, which is
  * on disk before it is sent, and is never deleted.
@@ -192,10 +239,10 @@ async function sendRenewing(key, request) {
 }
 
 /** An old order is only looked up, because its id may be free again. @param {StoredRequest} request */
-function sendAttempt({ route, parameters, isSigned, createTimeMs }) {
-  const { symbol, newClientOrderId } = parameters;
-  if (newClientOrderId && getServerTimeMs() - createTimeMs > MAX_ORDER_RETRY_MS) {
-    return callSigned("GET /fapi/v1/order", { symbol, origClientOrderId: newClientOrderId }).catch((error) => {
+function sendAttempt(request) {
+  const { route, parameters, isSigned, createTimeMs } = request;
+  if (parameters.newClientOrderId && getServerTimeMs() - createTimeMs > MAX_ORDER_RETRY_MS) {
+    return findOrder(request).catch((error) => {
       throw error.code === NO_SUCH_ORDER ? new ApiError(NO_SUCH_ORDER, "The exchange has no such order.") : error;
     });
   }
