@@ -42,7 +42,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ops3-lead-exhausted-operator-blames-archives](bugs/r6-ops3-lead-exhausted-operator-blames-archives.md) | open | A partitioned operator that is retired or has an exhausted log advises declaring the archives lost |
 | [r6-ops5-lead-state-files-lack-checksums](bugs/r6-ops5-lead-state-files-lack-checksums.md) | open | A changed digit in `history.toml`, `expired-before` or `truncated-from` is accepted |
 | [r6-record-lead-02-no-upgrade-at-distant-sites](bugs/r6-record-lead-02-no-upgrade-at-distant-sites.md) | open | Between sites that are 100 ms apart, every upgrade aborts |
-| [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | open | While one site is lost, a new cluster never recovers |
+| [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | fixed | While one site is lost, a new cluster never recovers |
 | [r6-record3-06-declared-loss-reissues-secret](bugs/r6-record3-06-declared-loss-reissues-secret.md) | open | After `declare-lost`, a lost key's secret opens another account, and a revoked key works |
 | [r6-record5-03-balance-proof-goes-back](bugs/r6-record5-03-balance-proof-goes-back.md) | open | A balance proof can be of an earlier epoch than the last one, or missing |
 | [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Rejections defeat the search for margin waivers |
@@ -347,9 +347,9 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [fourth-ops-02](bugs/fourth-ops-02-repeated-deposit-executes-twice.md) | fixed | A deposit that is repeated after an upgrade and an accepted loss executes again |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
 | [kb05](bugs/kb05-reused-and-late-ids.md) | fixed | A reused client order id is taken for a retry, and a late retry for a new order |
-| [kb07-cancel-symbol](bugs/kb07-cancel-symbol-key-without-read-scope.md) | open | A cancel can ignore its symbol |
+| [kb07-cancel-symbol](bugs/kb07-cancel-symbol-key-without-read-scope.md) | fixed | A cancel can ignore its symbol |
 | [kb08](bugs/kb08-orders-after-mass-cancel.md) | open | Mass-cancelled orders are still read, and other orders are rejected against them |
-| [kb14-cut-in-upgrade-from-a-release](bugs/kb14-cut-in-upgrade-from-a-release.md) | open | A cut after `COMMIT` stops an upgrade from a released version |
+| [kb14-cut-in-upgrade-from-a-release](bugs/kb14-cut-in-upgrade-from-a-release.md) | fixed | A cut after `COMMIT` stops an upgrade from a released version |
 | [kb15](bugs/kb15-handoff-on-starved-cpus.md) | open | Handoffs abort or pause for too long on a busy machine |
 | [starved-leader-disconnects](bugs/starved-leader-disconnects.md) | fixed | Clients are disconnected while operators wait long for a CPU |
 | [kb16](bugs/kb16-failover-with-raised-timeout.md) | fixed | A failover exceeds 300 ms while the election timeout is still raised |
@@ -360,7 +360,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [kb25](bugs/kb25-inputs-without-trader-signature.md) | open | Inputs carry no trader's signature |
 | [kb27](bugs/kb27-restore-revives-revoked-keys.md) | fixed | A restore makes revoked keys valid again |
 | [lead-stop-cancelled](bugs/lead-stop-cancelled-after-outage.md) | fixed | A stop order is cancelled with `MARGIN` after a gap in the prices |
-| [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | open | A REST order goes to the wrong market after its symbol has moved |
+| [new-clients-01](bugs/new-clients-01-order-goes-to-renamed-market.md) | fixed | A REST order goes to the wrong market after its symbol has moved |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | fixed | Pipelined amends and algo cancels get later calls refused |
 | [record-03-unanswered-login-takes-session](bugs/record-03-unanswered-login-takes-session.md) | open | A login without a reply can take the session |
 | [review-02-false-claim-after-recovery](bugs/review-02-false-claim-after-recovery.md) | open | A gateway's false report of the announced generation retires an operator |

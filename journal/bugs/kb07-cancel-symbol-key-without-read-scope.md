@@ -1,6 +1,6 @@
 # kb07-cancel-symbol: a cancel can ignore its symbol
 
-State: open. It is fixed under rules version 4.
+State: fixed. It remained under rules versions 2 and 3, under which the web API now refuses cancels; see [links to old releases](../old-release-links.md).
 
 That holds under rules version 4. Versions 2 and 3 must keep executing byte for byte, so an exchange keeps the bug until its upgrade is complete.
 
@@ -17,4 +17,4 @@ the `read` scope if the read of the order failed, or if its connection had anoth
 **Rejected.** Refusing every cancel that the gateway cannot check: the stock clients always send `symbol`. Letting the web API's slots read an order would give that read to any holder of the key.
 
 **Tests.** `OrderTargetTest.checksTheMarketOfAnyOrderForAKeyThatMayNotRead` and `checksTheMarketOfAnOrderWhoseReadFails`.
-`checksTheMarketForAKeyThatMayNotReadUnderRulesVersion3` is an expected failure.
+`checksTheMarketForAKeyThatMayNotReadUnderRulesVersion3` was an expected failure.

@@ -1,6 +1,6 @@
 # kb14-cut-in-upgrade-from-a-release: A cut after `COMMIT` stops an upgrade from a released version
 
-State: open.
+State: fixed. Those releases no longer upgrade to this one live; see [links to old releases](../old-release-links.md).
 
 It remains from the fix of [kb14](kb14-cut-between-clusters-stops-trading.md), whose author found it by reading the code.
 
@@ -14,5 +14,5 @@ authenticated by TLS to the gateway alone. Taking a gateway's word would let one
 
 **Cost.** None. Trading resumes by itself when the cut is repaired, and nothing is lost.
 
-**Test.** `HandoffNetworkTest.tradingContinuesAcrossACutFromABlueOfAnEarlierRelease` is an expected failure. The simulator runs this build in both clusters, so the test drops the `CommitProof` frames, which a
+**Test.** `HandoffNetworkTest.tradingContinuesAcrossACutFromABlueOfAnEarlierRelease` was an expected failure. The simulator runs this build in both clusters, so the test drops the `CommitProof` frames, which a
 released blue does not send.

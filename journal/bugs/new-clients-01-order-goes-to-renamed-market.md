@@ -1,6 +1,6 @@
 # new-clients-01: a REST order goes to the wrong market after its symbol has moved
 
-State: open.
+State: fixed. It remained under rules versions 2 and 3, under which the web API now refuses orders; see [links to old releases](../old-release-links.md).
 
 Under rules versions 2 and 3 an order still goes to the renamed market until the catalog's next read, as the expected failure
 `MarketChangeTest.placesAnOrderInTheMarketThatNowHasTheSymbolUnderRulesVersion3` shows.

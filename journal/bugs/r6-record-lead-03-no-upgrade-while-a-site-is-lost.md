@@ -1,6 +1,6 @@
 # While one site is lost, a new cluster never recovers
 
-State: open. It is fixed except with gateways of an earlier release.
+State: fixed. It remained with gateways before 2dc7f208, which operators now refuse; see [links to old releases](../old-release-links.md).
 
 A model tester showed it on real processes. The new cluster's two operators stayed `RECOVERING`, although the lost site's gateway was excluded. `declare-lost` for that gateway made them ready.
 
@@ -14,4 +14,4 @@ throughout. A cluster of rules version 4 forgets exclusions, and names no source
 from a checkpoint that precedes the exclusion.
 
 **Test.** `DistantSitesTest.greenRecoversWhileASiteIsLost`, `upgradeCommitsAndGreenRestartsWhileASiteIsLost` and `greenWithoutAWitnessSetAwaitsAnExcludedGateway`.
-`greenRecoversWhileASiteIsLostWithGatewaysOfAnEarlierRelease` is an expected failure. It clears the new field in transit, which has the effect of a gateway that ignores it.
+`greenRecoversWhileASiteIsLostWithGatewaysOfAnEarlierRelease` was an expected failure. It clears the new field in transit, which has the effect of a gateway that ignores it.

@@ -3,7 +3,6 @@ package com.lucerna.exchange.client;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
-import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /**
@@ -11,9 +10,8 @@ import org.agrona.DirectBuffer;
  *
  * @param insuranceCapPpm 0 before rules version 5, which have no cap
  * @param insuranceCap what one market may draw from the insurance fund in the present window
- * @param adminSequence that of the last administration, or -1 from an exchange that runs release 0.1.0
+ * @param adminSequence that of the last administration
  * @param nextAccountId an id that no account has
- * @param areWithdrawalsPaused false from an operator of a schema version before 4
  * @param maxEngineKeyId the highest id of a created key, or 0 before rules version 6, whose {@code maxKeyId} covers these
  */
 public record ExchangeStatistics(
@@ -44,9 +42,9 @@ public record ExchangeStatistics(
         int nextAccountId,
         boolean areWithdrawalsPaused,
         int maxEngineKeyId) {
-    /** Returns the number of the next administration. Release 0.1.0 numbers it in Unix microseconds. */
+    /** Returns the number of the next administration.  */
     public long computeNextAdminSequence() {
-        return adminSequence < 0 ? TimeUnit.MILLISECONDS.toMicros(timeMs) : adminSequence + 1;
+        return adminSequence + 1;
     }
 
     public static ExchangeStatistics decode(DirectBuffer buffer, int offset) {
@@ -75,8 +73,8 @@ public record ExchangeStatistics(
                 reply.deleverageCount(),
                 reply.epochAnchorTimeMs(),
                 reply.epochLengthMs(),
-                reply.actingVersion() < ExchangeReplyDecoder.adminSequenceSinceVersion() ? -1 : reply.adminSequence(),
-                reply.nextAccountId() == 0 ? reply.maxAccountId() + 1 : reply.nextAccountId(),
+                reply.adminSequence(),
+                reply.nextAccountId(),
                 reply.areWithdrawalsPaused() == Flag.YES,
                 reply.maxEngineKeyId());
     }

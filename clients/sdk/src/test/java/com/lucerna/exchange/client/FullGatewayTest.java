@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class FullGatewayTest {
     private final SessionFixture fixture = new SessionFixture();
 
-    /** A gateway at that limit closes a new connection. One of an earlier release leaves it in the accept queue. */
+    /** A gateway at that limit closes a new connection. A frozen one leaves it in the accept queue. */
     @ParameterizedTest(name = "closesConnections={0}")
     @ValueSource(booleans = {false, true})
     void everyRequestHasAnOutcomeWithinOneSecondAndItsResultAfterTheNextLogin(boolean closesConnections) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
@@ -40,6 +42,28 @@ final class GatewaySearchTest {
         }
         answerLogins(LoginStatus.ACCEPTED);
         assertThat(network.links).hasSize(sessionCount);
+    }
+
+    @Test
+    void refusesAGatewayOfAnOldRelease() {
+        var oldFixture = new SessionFixture();
+        oldFixture.session.getSession().connect();
+        oldFixture.advanceTime(1);
+        ScriptedLink link = oldFixture.network.links.getLast();
+        LoginReplyEncoder reply =
+                new MessageWriter().begin(new LoginReplyEncoder()).status(LoginStatus.ACCEPTED);
+        int length = MessageWriter.getMessageLength(reply);
+
+        link.deliver(new HelloEncoder(), _ -> {});
+        link.deliverBytes(
+                reply.buffer(), MessageVersions.downgradeMessage(reply.buffer(), 0, length, /* version= */ 4));
+        oldFixture.advanceTime(1);
+
+        assertThat(oldFixture.session.getSession().isClosed()).isTrue();
+        assertThat(oldFixture.failureReasons)
+                .singleElement()
+                .asString()
+                .contains("upgrade the exchange to 2dc7f208 first");
     }
 
     @Test

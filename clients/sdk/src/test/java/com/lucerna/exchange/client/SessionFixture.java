@@ -4,7 +4,6 @@ import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
@@ -21,6 +20,7 @@ final class SessionFixture implements SessionListener {
     final ScriptedNetwork network = new ScriptedNetwork();
     final List<String> notifications = new ArrayList<>();
     final List<String> disconnectReasons = new ArrayList<>();
+    final List<String> failureReasons = new ArrayList<>();
     final AsyncSession session;
     final ScriptedLink orderLink;
 
@@ -67,7 +67,7 @@ final class SessionFixture implements SessionListener {
     }
 
     ScriptedLink answerLogin(ScriptedLink link, LoginStatus status) {
-        link.deliver(new HelloEncoder(), hello -> hello.answersHeartbeats(Flag.YES));
+        link.deliver(new HelloEncoder(), _ -> {});
         link.deliver(
                 new LoginReplyEncoder(),
                 reply -> reply.status(status).windowSize(1).timeMs(nowMs));
@@ -98,6 +98,11 @@ final class SessionFixture implements SessionListener {
     @Override
     public void onDisconnect(String reason) {
         disconnectReasons.add(reason);
+    }
+
+    @Override
+    public void onFailure(String reason) {
+        failureReasons.add(reason);
     }
 
     @Override

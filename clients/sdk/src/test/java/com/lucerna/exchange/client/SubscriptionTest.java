@@ -171,7 +171,7 @@ final class SubscriptionTest {
     }
 
     @Test
-    void acceptsAReplyWithoutANumberFromAnOlderGateway() {
+    void acceptsAReplyWithoutANumber() {
         session.subscribe(FeedKind.ACCOUNT, 0, 0);
         deliverReply(link, 0, SubscriptionStatus.ACTIVE, 5);
 

@@ -6,8 +6,8 @@ import java.util.Arrays;
 
 /**
  * Tells a follower which entries of the current term a majority has received, a round trip before the leader could. Where the
- * leader and one follower are no majority, the followers send each other receipts. A receipt is an {@code AppendReply}, which a
- * follower of an earlier release ignores. Receipts never commit an entry.
+ * leader and one follower are no majority, the followers send each other receipts. A receipt is an {@code AppendReply}.
+ * Receipts never commit an entry.
  */
 final class PeerReceipts {
     private static final long MIN_INTERVAL_NS = 150_000;

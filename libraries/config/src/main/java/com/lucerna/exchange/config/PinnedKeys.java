@@ -19,8 +19,8 @@ public record PinnedKeys(Path directory) {
     public static final String DIRECTORY_NAME = "pinned-keys";
     public static final String NAME_PATTERN = "(operator|registry)-[0-9]+-[0-9]+";
 
-    /** The common name of both the second replica and the mirror of release b9a7f895. */
-    private static final String MIRROR_NAME = "registry-0-1";
+    /** An upgrade from release b9a7f895 can have left the pin of this replica in a file of its own. */
+    private static final String SECOND_REPLICA_NAME = "registry-0-1";
 
     public static PinnedKeys fromDeployment(Deployment deployment) {
         return new PinnedKeys(deployment.directory().resolve(DIRECTORY_NAME));
@@ -35,38 +35,27 @@ public record PinnedKeys(Path directory) {
         String commonName = certificate.getSubjectX500Principal().getName().substring("CN=".length());
         if (commonName.matches(NAME_PATTERN)) {
             DurableFiles.replaceFile(
-                    selectFileToWrite(commonName),
-                    encodeKey(certificate.getPublicKey()) + "\n",
-                    DurableFiles.Access.PUBLIC);
+                    selectFile(commonName), encodeKey(certificate.getPublicKey()) + "\n", DurableFiles.Access.PUBLIC);
         }
     }
 
-    /** A registry of b9a7f895 reads its mirror's pin at each handshake. Where that can run, the replica's pin has a file of its own. */
-    public Path selectFileToWrite(String commonName) {
-        return commonName.equals(MIRROR_NAME)
-                        && Files.exists(directory.resolve(MIRROR_NAME))
-                        && Files.exists(directory.resolveSibling("registry-mirror.toml"))
-                ? getReplicaFile()
-                : selectFileToRead(commonName);
-    }
-
-    public Path selectFileToRead(String commonName) {
-        return commonName.equals(MIRROR_NAME) && Files.exists(getReplicaFile())
+    public Path selectFile(String commonName) {
+        return commonName.equals(SECOND_REPLICA_NAME) && Files.exists(getReplicaFile())
                 ? getReplicaFile()
                 : directory.resolve(commonName);
     }
 
     private Path getReplicaFile() {
-        return directory.resolve(MIRROR_NAME + ".replica");
+        return directory.resolve(SECOND_REPLICA_NAME + ".replica");
     }
 
     public Optional<String> findKey(String commonName) {
         try {
-            return Optional.of(Files.readString(selectFileToRead(commonName)).strip());
+            return Optional.of(Files.readString(selectFile(commonName)).strip());
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
-            throw new UserInputException("cannot read " + selectFileToRead(commonName) + ": " + e, e);
+            throw new UserInputException("cannot read " + selectFile(commonName) + ": " + e, e);
         }
     }
 

@@ -57,7 +57,7 @@ public final class LinkProbe {
         return Math.min(windowMinNs, previousWindowMinNs);
     }
 
-    /** Returns false until the first reply. The first release sends none. */
+    /** Returns false until the first reply.  */
     public boolean hasReply() {
         return hasReply;
     }

@@ -11,6 +11,13 @@ public final class MessageVersions {
     public static final int FIRST = 1;
     public static final int LATEST = MessageHeaderDecoder.SCHEMA_VERSION;
 
+    /** That of the oldest release with which this one links. */
+    private static final int OLDEST_LINKED = 5;
+
+    /** Follows the name of a peer that is older than that release. */
+    public static final String OLD_RELEASE_REFUSAL =
+            " runs a release before 2dc7f208; upgrade the exchange to 2dc7f208 first, or stop all of its servers and start them on this release";
+
     private final MutableDirectBuffer buffer;
     private final int sourceVersion;
     private final int targetVersion;
@@ -27,6 +34,11 @@ public final class MessageVersions {
 
     public static boolean isSupported(int version) {
         return version >= FIRST && version <= LATEST;
+    }
+
+    /** Returns whether a peer is too old, given {@code version} of a message that has changed in the oldest linked release. */
+    public static boolean isOldRelease(int version) {
+        return version < OLDEST_LINKED;
     }
 
     /**

@@ -24,7 +24,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     public static final String UNCONFIRMED_QUERY = "unconfirmed";
 
     private final FailoverClient client;
-    private String receiptsPath = "receipts";
+    private long historyId;
     private String readSuffix = "";
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
@@ -51,11 +51,10 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return new HttpRegistry(deployment, RegistryTls.createClientContext(deployment, nodeName));
     }
 
-    /** Creates an operator's client, which states its history id with each receipt. An earlier registry ignores that. */
+    /** Creates an operator's client, which states its history id with each receipt.  */
     public static HttpRegistry createOperatorClient(Deployment deployment, String operatorName) {
         HttpRegistry registry = createClient(deployment, operatorName);
-        registry.receiptsPath +=
-                "?historyId=" + ExchangeHistory.loadHistory(deployment).historyId();
+        registry.historyId = ExchangeHistory.loadHistory(deployment).historyId();
         return registry;
     }
 
@@ -83,12 +82,10 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return List.of(client.getResource("deposits?after=" + afterNumber + "&limit=" + limit, Deposit[].class));
     }
 
-    /** A registry of an earlier release has no such route. */
     @Override
     public List<Deposit> getDepositsWithRequests(long afterNumber, int limit) {
-        return findResource("requesteddeposits?after=" + afterNumber + "&limit=" + limit, Deposit[].class)
-                .map(List::of)
-                .orElseGet(() -> getDeposits(afterNumber, limit));
+        return List.of(
+                client.getResource("requesteddeposits?after=" + afterNumber + "&limit=" + limit, Deposit[].class));
     }
 
     @Override
@@ -187,7 +184,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     @Override
     public JournalReceipt renewReceipt(JournalReceipt earlier) {
-        return client.postResource(receiptsPath, earlier, JournalReceipt.class);
+        return client.postResource("receipts?historyId=" + historyId, earlier, JournalReceipt.class);
     }
 
     @Override
@@ -195,10 +192,9 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return client.getResource("journalpages/" + lastCount + "?after=" + afterCount, JournalPage.class);
     }
 
-    /** A registry of an earlier release has no such route. */
     @Override
     public long getJournalBase(long entryCount) {
-        return findResource("journalbase/" + entryCount, Long.class).orElse(0L);
+        return client.getResource("journalbase/" + entryCount, Long.class);
     }
 
     @Override
@@ -211,21 +207,14 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         client.postResource("keychanges", changes, Map.class);
     }
 
-    /** A registry of an earlier release returns all keys at once, or has no such route. */
     @Override
     public KeyChanges getKeyChanges(int afterKeyId) {
-        KeyChanges changes = findResource("keychanges/" + afterKeyId + readSuffix, KeyChanges.class)
-                .or(() -> findResource("keychanges" + readSuffix, KeyChanges.class))
-                .orElse(KeyChanges.NONE);
-        return new KeyChanges(
-                changes.maxIssuedKeyId(),
-                changes.revokedKeyIds().stream().filter(id -> id > afterKeyId).toList(),
-                changes.maxEngineKeyId());
+        return client.getResource("keychanges/" + afterKeyId + readSuffix, KeyChanges.class);
     }
 
-    /** Returns the operators without whose receipts the running majority cannot confirm the journal. An earlier release names none. */
+    /** Returns the operators without whose receipts the running majority cannot confirm the journal.  */
     public List<String> listAwaitedOperators() {
-        return findResource("awaitedoperators", String[].class).map(List::of).orElse(List.of());
+        return List.of(client.getResource("awaitedoperators", String[].class));
     }
 
     /** Lets the registry go on without one of {@link #listAwaitedOperators}. The client needs the administrator's certificate. */

@@ -12,6 +12,7 @@ import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.BackfillEntriesDecoder;
 import com.lucerna.exchange.protocol.sbe.BackfillRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -176,8 +177,10 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
+        if (MessageVersions.isOldRelease(status.actingVersion())) {
+            throw new MalformedFrameException("operatorId=" + peerId + MessageVersions.OLD_RELEASE_REFUSAL);
+        }
         maxPeerMembershipVersion = Math.max(maxPeerMembershipVersion, status.membershipVersion());
-        parts.readmissions.recordPeerVersion(peerId, status.actingVersion());
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
         parts.standbys.getArchivePin().mergeWatermark(WatermarkFields.decodeWatermark(status));
@@ -186,8 +189,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .getSecondCopyPin()
                 .advanceWatermark(status.secondCopyPosition(), status.secondCopyTimeMs());
         parts.restorer.getPeerLogs().recordStatus(peerId, status, parts.clock.nanoTime());
-        // An earlier release sends no hasState.
-        boolean hasState = status.hasState() == Flag.YES || status.position() > 0;
+        boolean hasState = status.hasState() == Flag.YES;
         parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());
         parts.clusterLogSpace.recordPeerSpace(
                 peerId, status.logFreeBytes(), status.logBudgetBytes(), hasState, parts.clock.nanoTime());
@@ -200,7 +202,7 @@ final class PeerProtocol implements OperatorLink.Handler {
         parts.health.recordPeerHealth(
                 peerId,
                 new NodeHealth(
-                        status.canLead() == Flag.YES || status.isElectable() == Flag.YES,
+                        status.isElectable() == Flag.YES,
                         parts.clusterLogSpace.getPeerSpace(peerId).getLevel(),
                         status.defectMask() != 0
                                 && !parts.replica.getControlEntries().isActivated(),
@@ -222,18 +224,14 @@ final class PeerProtocol implements OperatorLink.Handler {
                                 && !parts.logSpace.isClosedToNewOrders()),
                 parts.clock.nanoTime());
         parts.standbyHealth.recordPeerMask(peerId, status.defectMask());
-        if (status.probeId() != 0) {
-            parts.peers.sendMessage(
-                    peerId, parts.peers.beginMessage(probeEncoder).probeId(status.probeId()));
-            parts.peers.dialControlLink(peerId, parts.clock.nanoTime());
-        }
+        parts.peers.sendMessage(peerId, parts.peers.beginMessage(probeEncoder).probeId(status.probeId()));
+        parts.peers.dialControlLink(peerId, parts.clock.nanoTime());
     }
 
     /** A link keeps its order, so the peer wrote the status after it had answered the last probe whose reply is here. */
     private void recordPeerTime(int peerId, PeerStatusDecoder status) {
         LinkProbe probe = parts.health.getProbe(peerId);
-        // The first release answers no probes.
-        long maxAgeMs = status.probeId() == 0 ? 0 : LogClock.UNKNOWN_AGE_MS;
+        long maxAgeMs = LogClock.UNKNOWN_AGE_MS;
         if (probe.hasReply()) {
             maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
         }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry;
 
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -18,8 +19,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -32,13 +34,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConfirmingRoutes implements Routes {
     static final String ANONYMOUS_SOURCE = "anonymous";
+    private static final String HISTORY_QUERY_PREFIX = "historyId=";
 
     private final SqliteRegistry registry;
     private final JournalConfirmation confirmation;
     private final ReceiptQuorum quorum;
-    private final OperatorHistories histories;
     private final AbandonedBranches branches;
     private final RegistryRoutes routes;
+
+    /** These withhold the certificates of a history that a restore has replaced. */
+    private final Set<PeerIdentity> operatorsWithHistoryId = ConcurrentHashMap.newKeySet();
 
     /** The last history that receipts covered when an operator asked for it. */
     private @Nullable ClusterHistory coveredClusters;
@@ -49,7 +54,6 @@ final class ConfirmingRoutes implements Routes {
         this.registry = registry;
         this.confirmation = confirmation;
         this.quorum = quorum;
-        histories = new OperatorHistories(quorum, confirmation);
         branches = new AbandonedBranches(registry, confirmation);
         routes = new RegistryRoutes(registry);
     }
@@ -67,7 +71,7 @@ final class ConfirmingRoutes implements Routes {
         Supplier<Object> handler = () -> routes.handleRequest(method, uri, body);
         switch (route) {
             case "POST receipts" -> {
-                operator.ifPresent(identity -> histories.addReceiptRequest(identity, uri));
+                operator.ifPresent(identity -> recordHistoryId(identity, uri));
                 return renewReceipt(operator, RegistryRoutes.parseJson(body, JournalReceipt.class));
             }
             case "POST journalpages" -> {
@@ -101,39 +105,18 @@ final class ConfirmingRoutes implements Routes {
             }
             case "GET requesteddeposits" -> {
                 checkRole(source, PeerIdentity.Role.OPERATOR);
-                return pollDeposits(operator.orElseThrow(), uri, registry::getDepositsWithRequests);
+                return pollDeposits(operator.orElseThrow(), uri);
             }
-            case "GET depositreceipts" -> {
-                checkRole(source, PeerIdentity.Role.OPERATOR);
-                return registry.getDepositReceipts(RegistryRoutes.parsePage(uri).after());
-            }
-            case "POST depositreceipts" -> {
-                checkRole(source, PeerIdentity.Role.OPERATOR);
-                return Map.of(
-                        "lastDepositNumber",
-                        registry.returnDepositReceipt(RegistryRoutes.parseJson(body, DepositReceipt.class)));
-            }
-            // An operator of release b9a7f895 asks for the summaries of the receipts that it may delete, which are
-            // none.
-            case "GET wallettotals/{id}", "GET fundings/{id}" -> {
-                return new DepositReceipt.Page(0, List.of());
-            }
-            // That release asks for these on the thread that renews its receipt, so the refusal must not wait.
-            case "GET clusterreceipts" ->
-                throw RegistryRoutes.createNotFound("this release issues no cluster receipts");
+
             case "GET leader" -> {
                 return Map.of();
             }
             case "GET clusters" -> {
                 if (operator.isPresent()) {
-                    return pollClusters(operator.get());
+                    return pollClusters();
                 }
             }
-            case "GET deposits" -> {
-                if (operator.isPresent()) {
-                    return pollDeposits(operator.get(), uri, registry::getDeposits);
-                }
-            }
+
             case "POST deposits", "POST claims", "POST fundings", "POST ownerfundings", "POST ownerdeposits" -> {
                 admitTransfer(operator.isEmpty());
                 return answerOnceCovered(handler, registry::getEntryCount, ReceiptQuorum.Purpose.TRANSFER);
@@ -144,7 +127,7 @@ final class ConfirmingRoutes implements Routes {
                 }
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
                 if (route.equals("POST checkpoints") || route.equals("POST aborts")) {
-                    operator.ifPresent(histories::checkMayPost);
+                    operator.ifPresent(this::checkHistoryIsStated);
                 }
                 return answerOnceCovered(handler, () -> findShownCount(route), ReceiptQuorum.Purpose.OTHER_CHANGE);
             }
@@ -176,6 +159,24 @@ final class ConfirmingRoutes implements Routes {
         return !method.equals("GET") || HttpRegistry.UNCONFIRMED_QUERY.equals(uri.getRawQuery())
                 ? handler.get()
                 : answerRead(route, handler);
+    }
+
+    private void recordHistoryId(PeerIdentity operator, URI uri) {
+        String query = uri.getRawQuery();
+        if (query == null || !query.startsWith(HISTORY_QUERY_PREFIX)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_REQUEST, operator.formatCommonName() + MessageVersions.OLD_RELEASE_REFUSAL);
+        }
+        confirmation.addHistoryId(
+                RegistryRoutes.parseLong("historyId", query.substring(HISTORY_QUERY_PREFIX.length())));
+        operatorsWithHistoryId.add(operator);
+    }
+
+    private void checkHistoryIsStated(PeerIdentity operator) {
+        if (!operatorsWithHistoryId.contains(operator)) {
+            throw new RegistryUnavailableException(
+                    operator.formatCommonName() + " has stated no history id since this replica leads");
+        }
     }
 
     /** The read follows the confirmation, because entries can return until then. */
@@ -214,10 +215,7 @@ final class ConfirmingRoutes implements Routes {
     }
 
     /** An operator polls on the thread that renews its receipt, so it gets the covered history at once instead of waiting. */
-    private ClusterHistory pollClusters(PeerIdentity operator) {
-        if (confirmation.addClusterPoll(operator)) {
-            quorum.addOperatorWithoutReceipts(operator);
-        }
+    private ClusterHistory pollClusters() {
         confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, /* canWait= */ false);
         return findCoveredClusters()
                 .orElseThrow(() -> new RegistryUnavailableException(
@@ -233,12 +231,12 @@ final class ConfirmingRoutes implements Routes {
     }
 
     /** Like {@link #pollClusters}, it returns only what is covered. */
-    private List<Deposit> pollDeposits(PeerIdentity leader, URI uri, BiFunction<Long, Integer, List<Deposit>> reader) {
+    private List<Deposit> pollDeposits(PeerIdentity leader, URI uri) {
         RegistryRoutes.Page page = RegistryRoutes.parsePage(uri);
         confirmation.addDepositCursor(leader, page.after());
         quorum.setLeaderGeneration(leader.generation());
         long coveredNumber = quorum.findCoveredDepositNumber();
-        return reader.apply(page.after(), page.limit()).stream()
+        return registry.getDepositsWithRequests(page.after(), page.limit()).stream()
                 .filter(deposit -> deposit.number() <= coveredNumber)
                 .toList();
     }
@@ -267,7 +265,6 @@ final class ConfirmingRoutes implements Routes {
     /** An unconfirmed registry issues no receipt, because that would confirm an old journal after the next start. */
     private JournalReceipt renewReceipt(Optional<PeerIdentity> operator, JournalReceipt earlier) {
         operator.ifPresent(identity -> {
-            confirmation.addReceiptRequest(identity);
             if (registry.provesLoss(earlier)) {
                 branches.addLostReceipt(identity, earlier);
             } else {
@@ -275,14 +272,7 @@ final class ConfirmingRoutes implements Routes {
             }
             branches.abandonLostReceipt();
         });
-        JournalReceipt current;
-        try {
-            current = registry.renewReceipt(earlier);
-        } catch (RegistryUnavailableException e) {
-            throw operator.isPresent() && e.hasLostEntries()
-                    ? new RegistryUnavailableException(e.getMessage() + "; " + DepositReceipts.RETURN_SIGNAL)
-                    : e;
-        }
+        JournalReceipt current = registry.renewReceipt(earlier);
         if (!confirmation.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)) {
             return earlier;
         }

@@ -6,7 +6,6 @@ import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
 
 /** The executed fundings by request id, including those that an accepted loss restored without their wallet amounts. The caller holds a transaction. */
@@ -32,31 +31,16 @@ record FundingTable(JournaledTables tables) {
         tables.putRow("fundings", funding.requestId(), funding.requestDigest().toString(), funding.lastDepositNumber());
     }
 
-    boolean hasCompleteFunding(long requestId) {
+    private boolean hasCompleteFunding(long requestId) {
         return findFunding(requestId).filter(FundingTable::isComplete).isPresent();
     }
 
     /** Records a lost funding whose deposits up to {@code restoredNumber} are restored. Its wallet amounts are unpaid. */
-    void restoreFunding(Funding funding, long restoredNumber) {
-        if (!hasCompleteFunding(funding.requestId())) {
-            putFunding(
-                    funding.lastDepositNumber() <= restoredNumber
-                            ? funding
-                            : new Funding(funding.requestId(), Digest.ZERO, restoredNumber));
-            tables.putRow("restored_fundings", funding.requestId(), 0);
+    void restoreFunding(long requestId, long restoredNumber) {
+        if (!hasCompleteFunding(requestId)) {
+            putFunding(new Funding(requestId, Digest.ZERO, restoredNumber));
+            tables.putRow("restored_fundings", requestId, 0);
         }
-    }
-
-    /**
-     * Returns the first {@code limit} fundings that created deposits in ({@code afterNumber}, {@code lastNumber}]. Of those that
-     * ended at one number, only the first has deposits.
-     */
-    List<Funding> listFundings(long afterNumber, long lastNumber, int limit) {
-        return tables.queryRows(FundingTable::mapFunding, """
-                SELECT fundings.*, min(fundings.rowid) FROM fundings CROSS JOIN deposits ON number = last_deposit_number
-                WHERE last_deposit_number > ?1 AND deposits.request_id IS NULL AND last_deposit_number <=
-                    (SELECT coalesce(min(last_deposit_number), ?2) FROM fundings WHERE last_deposit_number >= ?2)
-                GROUP BY last_deposit_number ORDER BY last_deposit_number LIMIT ?3""", afterNumber, lastNumber, limit);
     }
 
     boolean hasUnpaidWallets(long requestId) {

@@ -43,11 +43,6 @@ public final class JournalCompaction {
         return tables.getAppliedEntries().isSnapshotDue(thresholds.minJournalBytes());
     }
 
-    /** Returns whether a compaction has written to this journal, which a replica of an earlier release then cannot apply. */
-    boolean hasEverStarted() {
-        return lastStepCount > 0 || registry.getJournalBase(Long.MAX_VALUE) > 0;
-    }
-
     /** Returns the count of entries up to the last step. */
     long getLastStepCount() {
         return lastStepCount;

@@ -51,16 +51,13 @@ final class JournalConfirmation {
     private final Digest secret;
     private final NanoClock clock;
 
-    /** The operators that have presented a receipt for this journal, or run a release without receipts. */
+    /** The operators that have presented a receipt for this journal. */
     private final Set<PeerIdentity> witnesses = new HashSet<>();
 
     private final Set<PeerIdentity> operatorsWithoutReceipt = new HashSet<>();
 
     /** The operators whose receipts the administrator has given up. */
     private final Set<String> lostNames = new HashSet<>();
-
-    /** The operators whose last request for the clusters was followed by none for a receipt. */
-    private final Set<PeerIdentity> clusterPollers = new HashSet<>();
 
     private final Map<Integer, Long> depositCursorsByGeneration = new HashMap<>();
     private long historyId;
@@ -93,10 +90,6 @@ final class JournalConfirmation {
         historyId = Math.max(historyId, statedId);
     }
 
-    synchronized void addReceiptRequest(PeerIdentity operator) {
-        clusterPollers.remove(operator);
-    }
-
     /** Adds a receipt that proves no loss. An operator on an empty disk has none, and so says nothing about the journal. */
     synchronized void addReceipt(PeerIdentity operator, JournalReceipt receipt) {
         if (stage != Stage.COMPLETE) {
@@ -126,15 +119,6 @@ final class JournalConfirmation {
             throw new RegistryRefusalException(
                     RefusalCode.INVALID_REQUEST, "the registry does not wait for operator=" + operatorName);
         }
-    }
-
-    /** Returns whether {@code operator} is of release 0.1.0. Any other presents a receipt before each request for the clusters. */
-    synchronized boolean addClusterPoll(PeerIdentity operator) {
-        boolean isWithoutReceipts = !clusterPollers.add(operator);
-        if (stage != Stage.COMPLETE && isWithoutReceipts) {
-            witnesses.add(operator);
-        }
-        return isWithoutReceipts;
     }
 
     /** Only an active leader requests deposits, and it requests those after the last one that its engine has credited. */

@@ -228,21 +228,20 @@ final class Ledger {
     }
 
     /** Appends a lost deposit. The part that its wallet does not cover is minted, and becomes a debt of the wallet. */
-    void restoreDeposit(DepositReceipt.Entry entry) {
-        long mintedAmount = entry.amount();
-        if (entry.isFromWallet()) {
-            long debitedAmount =
-                    Math.min(entry.amount(), getWallet(entry.accountId()).balance());
-            adjustWallet(entry.accountId(), -debitedAmount, 0);
+    void restoreDeposit(int accountId, long amount, boolean isFromWallet, long requestId) {
+        long mintedAmount = amount;
+        if (isFromWallet) {
+            long debitedAmount = Math.min(amount, getWallet(accountId).balance());
+            adjustWallet(accountId, -debitedAmount, 0);
             mintedAmount -= debitedAmount;
-            tables.putRow("wallet_debts", entry.accountId(), getWalletDebt(entry.accountId()) + mintedAmount);
+            tables.putRow("wallet_debts", accountId, getWalletDebt(accountId) + mintedAmount);
         }
         putTotals(addWithinLimit("mintedTotal", getMintedTotal(), mintedAmount), getPaidTotal());
         long lastNumber = getLastDepositNumber();
         insertDeposit(
-                new Deposit(lastNumber + 1, entry.accountId(), entry.amount()),
+                new Deposit(lastNumber + 1, accountId, amount),
                 getDepositedTotal(lastNumber),
-                entry.isFromWallet() ? entry.requestId() : null);
+                isFromWallet ? requestId : null);
     }
 
     /**

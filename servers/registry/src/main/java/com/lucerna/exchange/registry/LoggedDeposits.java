@@ -1,6 +1,5 @@
 package com.lucerna.exchange.registry;
 
-import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
@@ -107,13 +106,10 @@ final class LoggedDeposits {
                 && new WalletRequests(tables)
                         .findDeposit(deposit.accountId(), request.requestId())
                         .isEmpty();
-        ledger.restoreDeposit(new DepositReceipt.Entry(
-                deposit.accountId(), deposit.amount(), isNewWalletRequest, request == null ? 0 : request.requestId()));
+        ledger.restoreDeposit(
+                deposit.accountId(), deposit.amount(), isNewWalletRequest, request == null ? 0 : request.requestId());
         if (request != null && !request.isFromWallet()) {
-            new FundingTable(tables)
-                    .restoreFunding(
-                            new FundingTable.Funding(request.requestId(), Digest.ZERO, deposit.number()),
-                            deposit.number());
+            new FundingTable(tables).restoreFunding(request.requestId(), deposit.number());
         }
     }
 }

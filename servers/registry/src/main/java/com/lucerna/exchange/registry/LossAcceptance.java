@@ -11,12 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Gives up the entries that no replica and no operator has, without reusing their deposit numbers. */
-record LossAcceptance(
-        JournaledTables tables,
-        Ledger ledger,
-        Receipts receipts,
-        DepositReceipts depositReceipts,
-        LoggedDeposits loggedDeposits) {
+record LossAcceptance(JournaledTables tables, Ledger ledger, Receipts receipts, LoggedDeposits loggedDeposits) {
     private static final int ESTIMATED_LOST_OWNER_COUNT = 50_000;
 
     List<String> acceptLoss(CreditedDeposits credited, long leaderCursor, long nowMs) {
@@ -26,7 +21,6 @@ record LossAcceptance(
         JournalReceipt lost = tables.computeReadOnly(receipts::findLostReceipt).orElse(JournalReceipt.NONE);
         JournalReceipt original = tables.computeReadOnly(receipts::createReceipt);
         checkLoss(credited, lost, original);
-        depositReceipts.restoreDeposits();
         checkLogsComplete(credited, lost);
         checkOwnersComplete(credited, leaderCursor);
         long loggedNumber = loggedDeposits.findLastNumber(tables.computeReadOnly(ledger::getLastDepositNumber));

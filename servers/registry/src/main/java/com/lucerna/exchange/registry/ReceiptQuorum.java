@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -71,13 +70,6 @@ final class ReceiptQuorum {
         }
     }
 
-    /** Counts an operator of release 0.1.0, which stores no receipts and would otherwise stop every transfer. */
-    synchronized void addOperatorWithoutReceipts(PeerIdentity operator) {
-        if (!issuedReceipts.containsKey(operator)) {
-            addCoverage(operator, registry.getEntryCount(), registry.readLastDepositNumber());
-        }
-    }
-
     synchronized void setLeaderGeneration(int generation) {
         leaderGeneration = generation;
     }
@@ -109,18 +101,6 @@ final class ReceiptQuorum {
         } catch (RegistryUnavailableException _) {
             return Optional.empty();
         }
-    }
-
-    /** Returns true for a {@code generation} that is neither confirmed last nor pending. */
-    synchronized boolean isMajorityInContact(int generation) {
-        ClusterHistory history = registry.getClusters();
-        List<ClusterDescription> clusters = Stream.concat(
-                        Stream.of(history.getConfirmedCluster()),
-                        history.findPending().stream()
-                                .map(record -> record.announcement().cluster()))
-                .filter(cluster -> cluster.generation() == generation)
-                .toList();
-        return listMissingOperators(clusters, this::isRecent).isEmpty();
     }
 
     synchronized boolean isCovered(long entryCount, Purpose purpose) {

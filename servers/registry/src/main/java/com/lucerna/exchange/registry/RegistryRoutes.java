@@ -83,7 +83,6 @@ final class RegistryRoutes implements Routes {
             case "GET journalbase/{id}" -> registry.getJournalBase(parseLong("entryCount", path.group(2)));
             case "POST journalpages" -> registry.restoreJournal(List.of(parseJson(body, JournalPage[].class)));
             case "GET keychanges/{id}" -> registry.getKeyChanges(parseInt("afterKeyId", path.group(2)));
-            case "GET keychanges" -> getUnpagedKeyChanges();
             case "POST keychanges" -> {
                 registry.postKeyChanges(parseJson(body, KeyChanges.class));
                 yield Map.of();
@@ -103,16 +102,6 @@ final class RegistryRoutes implements Routes {
             }
             default -> throw createNotFound("no route has method=" + method + " path=" + uri.getRawPath());
         };
-    }
-
-    /** The restore of an earlier release would take one page for all revoked keys. */
-    private KeyChanges getUnpagedKeyChanges() {
-        KeyChanges changes = registry.getKeyChanges(0);
-        if (changes.revokedKeyIds().size() == Registry.MAX_PAGE_LENGTH) {
-            throw createInvalid(
-                    "the revoked keys fill a page; read keychanges/AFTER_KEY_ID, as this release's restore does");
-        }
-        return changes;
     }
 
     static Matcher matchPath(URI uri) {

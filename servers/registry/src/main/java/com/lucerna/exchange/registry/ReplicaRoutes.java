@@ -35,7 +35,6 @@ record ReplicaRoutes(StoredRegistry stored) implements Routes {
         Matcher path = RegistryRoutes.matchPath(uri);
         return switch (RegistryRoutes.formatRoute(method, path)) {
             case "GET head" -> getJournal(source).getHead();
-            case "GET snapshotsupport" -> true;
             case "GET entries/{id}" ->
                 getJournal(source)
                         .readEntries(

@@ -63,7 +63,6 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     private final KeyTable keys;
     private final Receipts receipts;
-    private final DepositReceipts depositReceipts;
     private final LoggedDeposits loggedDeposits;
     private final BalanceStore balances;
     private final Journal journal;
@@ -87,7 +86,6 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         balances = new BalanceStore(epoch -> computeReadOnly(() -> checkpoints.findCommitment(epoch)));
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
         loggedDeposits = new LoggedDeposits(tables, ledger);
-        depositReceipts = new DepositReceipts(tables, ledger, genesis.walletMasterSecret());
     }
 
     /** Creates a registry that loses its contents when it is closed, for tests. */
@@ -187,7 +185,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     /** The exchange has credited the deposits up to {@code leaderCursor}, whose owners must be known. */
     List<String> acceptLoss(CreditedDeposits credited, long leaderCursor) {
         checkCaughtUp();
-        return new LossAcceptance(tables, ledger, receipts, depositReceipts, loggedDeposits)
+        return new LossAcceptance(tables, ledger, receipts, loggedDeposits)
                 .acceptLoss(credited, leaderCursor, System.currentTimeMillis());
     }
 
@@ -213,19 +211,6 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         loggedDeposits.addDeposits(deposits);
         return tables.computeReadOnly(
                 () -> new DepositLogs.JournalEnd(ledger.getLastDepositNumber(), checkpoints.getLatestEpoch()));
-    }
-
-    DepositReceipt.Page getDepositReceipts(long afterNumber) {
-        return computeReadOnly(() -> depositReceipts.createPage(afterNumber));
-    }
-
-    /** Returns the last deposit number, up to which no receipt is needed. */
-    long returnDepositReceipt(DepositReceipt receipt) {
-        checkCaughtUp();
-        return tables.computeReadOnly(() -> {
-            depositReceipts.addReceipt(receipt);
-            return ledger.getLastDepositNumber();
-        });
     }
 
     @Override

@@ -146,8 +146,7 @@ public final class StoredRegistry implements AutoCloseable {
         if (compaction.isDue()
                 && registry.isHealthy()
                 && current.confirmation().hasReached(JournalConfirmation.Stage.COMPLETE)
-                && current.quorum().isCovered(compaction.getLastStepCount(), ReceiptQuorum.Purpose.TRANSFER)
-                && (compaction.hasEverStarted() || replication.canPeersApplySnapshots())) {
+                && current.quorum().isCovered(compaction.getLastStepCount(), ReceiptQuorum.Purpose.TRANSFER)) {
             compaction.runStep();
         }
     }

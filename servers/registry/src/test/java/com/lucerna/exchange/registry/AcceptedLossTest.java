@@ -16,12 +16,9 @@ import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
-import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.Wallet;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AcceptedLossTest {
@@ -87,37 +84,6 @@ class AcceptedLossTest {
                             .number())
                     .isEqualTo(2);
             assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(96);
-        }
-    }
-
-    @Test
-    void restoresDepositsFromReceiptsAndRefusesAGap() {
-        var walletKey = GENESIS.deriveWalletKey(ACCOUNT_ID);
-        List<FundingRequest> fundings = LongStream.range(2, 100)
-                .mapToObj(id -> FundingRequest.createFaucetRequest(
-                        id, Collections.nCopies(id == 90 ? 1_200 : 1, new Grant(ACCOUNT_ID + 1, 0, id))))
-                .toList();
-        try (SqliteRegistry original = SqliteRegistry.createInMemory(GENESIS);
-                SqliteRegistry restored = SqliteRegistry.createInMemory(GENESIS)) {
-            original.fundAccounts(createWalletFunding(1));
-            Deposit deposit = original.depositFunds(walletKey.createDepositRequest(1, 60));
-            fundings.forEach(original::fundAccounts);
-            RegistryStatus expectedStatus = original.getStatus();
-            var credited = new CreditedDeposits(expectedStatus.lastDepositNumber(), expectedStatus.depositedTotal());
-            List<DepositReceipt> receipts = original.getDepositReceipts(0).receipts();
-
-            restored.returnDepositReceipt(receipts.getLast());
-            assertRefused(RefusalCode.INVALID_REQUEST, () -> restored.acceptLoss(credited));
-            receipts.forEach(restored::returnDepositReceipt);
-            assertThat(restored.acceptLoss(credited)).noneMatch(line -> line.contains("NOT restored"));
-
-            restored.fundAccounts(createWalletFunding(1));
-            assertThat(restored.depositFunds(walletKey.createDepositRequest(1, 60)))
-                    .isEqualTo(deposit);
-            fundings.forEach(restored::fundAccounts);
-            assertThat(restored.getStatus()).isEqualTo(expectedStatus);
-            assertThat(restored.getDeposits(0, 10_000)).isEqualTo(original.getDeposits(0, 10_000));
-            assertThat(restored.getWallet(ACCOUNT_ID).balance()).isEqualTo(40);
         }
     }
 

@@ -5,7 +5,6 @@ import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
 import static com.lucerna.exchange.registry.RegistryFixture.createOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
@@ -104,11 +103,11 @@ class JournalConfirmationTest {
         confirmByOperators(receipt);
         RegistryFixture.assertRefused(
                 RefusalCode.UNAUTHORIZED, () -> sendRequest(TRADER, "POST", "keychanges", changes));
-        assertThat(readResource("keychanges")).isEqualTo(KeyChanges.NONE);
+        assertThat(readResource("keychanges/0")).isEqualTo(KeyChanges.NONE);
 
         sendRequest(createOperator(1, 0), "POST", "keychanges", changes);
 
-        assertThat(readResource("keychanges")).isEqualTo(changes);
+        assertThat(readResource("keychanges/0")).isEqualTo(changes);
     }
 
     @Test
@@ -224,24 +223,6 @@ class JournalConfirmationTest {
     }
 
     @Test
-    void acceptsOperatorsOfAReleaseWithoutReceipts() {
-        pollDeposits(1, 1);
-        for (int round = 0; round < 3; round++) {
-            pollClusters(0);
-            pollClusters(1);
-            presentReceipt(1, 1, JournalReceipt.NONE);
-        }
-        assertClaimRefused("no receipt from [operator-1-1, operator-1-2]");
-
-        pollClusters(2);
-        pollClusters(2);
-        CompletableFuture<?> response = sendClaim();
-        pollClusters(0);
-        pollClusters(2);
-        assertThat(((ClaimReceipt) response.resultNow()).paidAmount()).isEqualTo(100);
-    }
-
-    @Test
     void acceptsThePendingClusterOnceItIsActive() {
         var announcement = RegistryFixture.createAnnouncement(1, 3, 5);
         RegistryFixture.createApprovals(announcement, 1, 0, 1).forEach(registry::postApproval);
@@ -271,7 +252,7 @@ class JournalConfirmationTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"checkpoints", "aborts"})
-    void takesNoCertificateFromAnEarlierReleaseThatMissedARestore(String path) {
+    void takesNoReceiptAndNoCertificateFromAnOldRelease(String path) {
         var announcement = RegistryFixture.createAnnouncement(1, 3, 5);
         RegistryFixture.createApprovals(announcement, 1, 0, 1).forEach(registry::postApproval);
         registry.postAnnouncement(announcement);
@@ -280,31 +261,16 @@ class JournalConfirmationTest {
                 : RegistryFixture.createSubmission(1, 2);
         JournalReceipt current = registry.renewReceipt(receipt);
         confirmation.addReceipt(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 1), receipt);
-        sendRequest(createOperator(1, 2), "POST", "receipts", current);
-
-        assertThatThrownBy(() -> sendRequest(createOperator(1, 2), "POST", path, certificate))
-                .hasMessageContaining("until a majority of its cluster runs");
         sendRequest(createOperator(1, 0), "POST", "receipts?historyId=7", current);
+
+        assertThatThrownBy(() -> sendRequest(createOperator(1, 2), "POST", "receipts", current))
+                .hasMessageContaining("upgrade the exchange to 2dc7f208 first");
         assertThatThrownBy(() -> sendRequest(createOperator(1, 2), "POST", path, certificate))
-                .hasMessageContaining("may be of the lost history");
+                .hasMessageContaining("has stated no history id");
 
         assertThat(registry.renewReceipt(current)).isEqualTo(current);
         sendRequest(createOperator(1, 0), "POST", path, certificate);
         assertThat(registry.renewReceipt(current)).isNotEqualTo(current);
-    }
-
-    @Test
-    void takesTheCertificatesOfARunningClusterOfAnEarlierRelease() {
-        sendRequest(createOperator(2, 0), "POST", "receipts?historyId=7", receipt);
-        for (int round = 0; round < 2; round++) {
-            sendRequest(createOperator(1, 0), "POST", "receipts", receipt);
-            pollClusters(1);
-        }
-        sendRequest(createOperator(1, 0), "POST", "receipts", receipt);
-
-        sendRequest(createOperator(1, 1), "POST", "checkpoints", RegistryFixture.createSubmission(1, 2));
-
-        assertThat(registry.findCheckpoint(2)).isPresent();
     }
 
     @ParameterizedTest
@@ -317,7 +283,7 @@ class JournalConfirmationTest {
                 "checkpoints/1",
                 "checkpoints",
                 "deposits",
-                "keychanges"
+                "keychanges/0"
             })
     void answersNoReadFromAnUnconfirmedJournal(String path) {
         var response = (CompletableFuture<?>) sendRequest(TRADER, "GET", path, Map.of());
@@ -424,14 +390,7 @@ class JournalConfirmationTest {
     }
 
     private void pollDeposits(int generation, long cursor) {
-        sendRequest(createOperator(generation, 0), "GET", "deposits?after=" + cursor, Map.of());
-    }
-
-    private void pollClusters(int operatorId) {
-        // The registry counts a poll that it refuses.
-        var _ = catchThrowableOfType(
-                RegistryUnavailableException.class,
-                () -> sendRequest(createOperator(1, operatorId), "GET", "clusters", Map.of()));
+        sendRequest(createOperator(generation, 0), "GET", "requesteddeposits?after=" + cursor, Map.of());
     }
 
     /** Claims from a confirmed journal, while the operators renew their receipts until the response. */

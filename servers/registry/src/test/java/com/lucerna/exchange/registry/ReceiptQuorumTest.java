@@ -5,6 +5,7 @@ import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
 import static com.lucerna.exchange.registry.RegistryFixture.createOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Deposit;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,7 +107,7 @@ class ReceiptQuorumTest {
         CompletableFuture<?> claim = sendTransfer("claims");
         for (int second = 0; second <= 5; second++) {
             storeReceipts(1, 0);
-            sendRequest(createOperator(1, 1), "POST", "receipts", lastStored);
+            sendRequest(createOperator(1, 1), "POST", "receipts?historyId=0", lastStored);
             nowNs += TimeUnit.SECONDS.toNanos(1);
         }
 
@@ -145,7 +147,7 @@ class ReceiptQuorumTest {
         CompletableFuture<?> deposit = sendTransfer("deposits");
         storeReceipts(3, 0, 1);
         assertThat(deposit).isNotDone();
-        sendRequest(createOperator(3, 0), "GET", "deposits?after=1", Map.of());
+        sendRequest(createOperator(3, 0), "GET", "requesteddeposits?after=1", Map.of());
         renewReceipt(3, 0);
         assertThat(deposit).isCompleted();
     }
@@ -171,13 +173,15 @@ class ReceiptQuorumTest {
         storeReceipts(1, 0, 1);
         var _ = sendTransfer("deposits");
         storeReceipts(1, 0);
-        assertThat(sendRequest(createOperator(1, 0), "GET", "deposits?after=1", Map.of()))
+        assertThat(sendRequest(createOperator(1, 0), "GET", "requesteddeposits?after=1", Map.of()))
                 .isEqualTo(List.of());
 
         storeReceipts(1, 2);
 
-        assertThat(sendRequest(createOperator(1, 0), "GET", "deposits?after=1", Map.of()))
-                .isEqualTo(List.of(new Deposit(2, ACCOUNT_ID, 20)));
+        assertThat(sendRequest(createOperator(1, 0), "GET", "requesteddeposits?after=1", Map.of()))
+                .asInstanceOf(InstanceOfAssertFactories.list(Deposit.class))
+                .extracting(Deposit::number, Deposit::amount)
+                .containsExactly(tuple(2L, 20L));
     }
 
     @Test
@@ -264,7 +268,7 @@ class ReceiptQuorumTest {
     private void renewReceipt(int generation, int operatorId) {
         Object operator = createOperator(generation, operatorId);
         JournalReceipt presented = storedReceipts.getOrDefault(operator, JournalReceipt.NONE);
-        storedReceipts.put(operator, (JournalReceipt) sendRequest(operator, "POST", "receipts", presented));
+        storedReceipts.put(operator, (JournalReceipt) sendRequest(operator, "POST", "receipts?historyId=0", presented));
     }
 
     private CompletableFuture<?> sendTransfer(String path) {

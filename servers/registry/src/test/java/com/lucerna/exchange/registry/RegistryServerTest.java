@@ -182,7 +182,7 @@ class RegistryServerTest {
         try {
             CompletableFuture.anyOf(hasArrived, write).join();
 
-            assertThat(client.getDeposits(0, 1)).isEmpty();
+            assertThat(client.getDepositsWithRequests(0, 1)).isEmpty();
             assertThat(client.renewReceipt(JournalReceipt.NONE).entryCount()).isEqualTo(1);
         } finally {
             isReleased.complete(null);

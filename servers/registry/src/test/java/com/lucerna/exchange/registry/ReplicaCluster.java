@@ -115,7 +115,7 @@ final class ReplicaCluster implements AutoCloseable {
                     () -> {
                         try {
                             receipt.set(operator.renewReceipt(requireNonNull(receipt.get())));
-                            var _ = operator.getDeposits(0, 1);
+                            var _ = operator.getDepositsWithRequests(0, 1);
                             confirmingIds.add(id);
                         } catch (RegistryUnavailableException _) {
                             // The next call tries again.

@@ -12,6 +12,7 @@ import com.lucerna.exchange.config.ManifestFile;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.FileJournal;
+import com.lucerna.exchange.registry.journal.JournalHead;
 import com.lucerna.exchange.registry.replication.RaftJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.CreditedDeposits;
@@ -322,13 +323,13 @@ class ReplicatedRegistryTest {
         try (var client = new JsonHttpClient(
                 RegistryReplicas.listReplicas(deployment).getFirst().createUri(),
                 RegistryTls.createClientContext(deployment, name))) {
-            assertThat(client.getResource("snapshotsupport", Boolean.class)).isTrue();
+            assertThat(client.getResource("head", JournalHead.class)).isNotNull();
             deployment.updateManifest(draft -> draft.revokedCertificates.add(serialNumber));
 
             assertThat(cluster.reloadManifestVersion(0))
                     .isEqualTo(deployment.loadManifest().getVersion());
 
-            assertThatThrownBy(() -> client.getResource("snapshotsupport", Boolean.class))
+            assertThatThrownBy(() -> client.getResource("head", JournalHead.class))
                     .isInstanceOf(RegistryUnavailableException.class);
         }
     }

@@ -3,9 +3,7 @@ package com.lucerna.exchange.registry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.settlement.KeyChanges;
-import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,9 +21,6 @@ class RevokedKeyGrowthTest {
             assertThat(registry.readAllKeyChanges().revokedKeyIds())
                     .hasSize(keyCount)
                     .doesNotHaveDuplicates();
-            RegistryFixture.assertRefused(
-                    RefusalCode.INVALID_REQUEST,
-                    () -> RegistryFixture.sendRequest(new RegistryRoutes(registry), "", "GET", "keychanges", Map.of()));
         }
     }
 }

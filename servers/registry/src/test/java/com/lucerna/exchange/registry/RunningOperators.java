@@ -17,7 +17,8 @@ final class RunningOperators implements AutoCloseable {
         this.routes = routes;
         Arrays.fill(receipts, JournalReceipt.NONE);
         renewReceipts();
-        RegistryFixture.sendRequest(routes, RegistryFixture.createOperator(1, 0), "GET", "deposits?after=0", Map.of());
+        RegistryFixture.sendRequest(
+                routes, RegistryFixture.createOperator(1, 0), "GET", "requesteddeposits?after=0", Map.of());
         renewReceipts();
         renewReceipts();
         var _ = timer.scheduleWithFixedDelay(this::renewReceipts, 0, 10, TimeUnit.MILLISECONDS);
@@ -25,7 +26,7 @@ final class RunningOperators implements AutoCloseable {
 
     private void renewReceipts() {
         Arrays.setAll(receipts, id -> (JournalReceipt) RegistryFixture.sendRequest(
-                routes, RegistryFixture.createOperator(1, id), "POST", "receipts", receipts[id]));
+                routes, RegistryFixture.createOperator(1, id), "POST", "receipts?historyId=0", receipts[id]));
     }
 
     @Override

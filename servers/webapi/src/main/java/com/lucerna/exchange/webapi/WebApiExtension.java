@@ -29,7 +29,7 @@ import com.lucerna.exchange.webapi.server.WebApi;
 import com.lucerna.exchange.webapi.server.WebServer;
 import com.lucerna.exchange.webapi.server.WebSettings;
 import com.lucerna.exchange.webapi.server.WebWarmUp;
-import com.lucerna.exchange.webapi.session.RulesTracker;
+import com.lucerna.exchange.webapi.session.RulesCheck;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -82,16 +82,15 @@ public final class WebApiExtension implements GatewayExtension {
                 addLoops(EventLoops.createLoops("web-public", 1)).next(),
                 networkFactory,
                 (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
-        var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, (group, network) -> {
+        var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, (group, _) -> {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
             var catalog = new MarketCatalog(observer);
-            var rules = new RulesTracker(observer);
+            var rules = new RulesCheck(observer);
             var feedGroups = new FeedGroups();
             return new AccountSessions(
                     catalog,
                     key -> new WebAccount(
                             group,
-                            network,
                             optionsFactory.apply(key),
                             new UserStream(catalog, settings.quoteAsset(), clock),
                             feedGroups,

@@ -341,7 +341,5 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(node -> findProcess(node).ifPresent(ProcessHandle::destroyForcibly));
         nodes.forEach(this::killNode);
         killRetiredOperators();
-        // Release b9a7f895 starts this server, which outlasts an upgrade.
-        killProcess("registry-mirror");
     }
 }

@@ -104,11 +104,7 @@ public record Node(Kind kind, int generation, int id) {
     public List<String> listArguments(Deployment deployment) {
         String directory = deployment.directory().toString();
         return switch (kind) {
-            // Earlier releases have only the first replica, and no option for its id.
-            case REGISTRY ->
-                id == 0
-                        ? List.of("registry", "--dir", directory)
-                        : List.of("registry", "--dir", directory, "--id", "" + id);
+            case REGISTRY -> List.of("registry", "--dir", directory, "--id", "" + id);
             case OPERATOR -> List.of("operator", "--dir", directory, "--generation", "" + generation, "--id", "" + id);
             case GATEWAY -> List.of("gateway", "--dir", directory, "--id", "" + id);
             case ARCHIVE -> List.of("archive", "--dir", directory, "--id", "" + id);

@@ -48,7 +48,7 @@ public final class StatusClient {
         this.clientFactory = clientFactory;
     }
 
-    /** Returns a client for which a server counts as silent unless it presents its own valid certificate. Earlier releases present none. */
+    /** Returns a client for which a server counts as silent unless it presents its own valid certificate.  */
     public static StatusClient createAuthenticated(Deployment deployment) {
         return new StatusClient(
                 deployment,

@@ -196,23 +196,6 @@ class LocalClusterTest {
                 .containsOnly(JavaLauncher.forThisBuild());
     }
 
-    @Test
-    void stopsTheMirrorThatAnEarlierReleaseStarted(@TempDir Path directory) throws IOException {
-        Deployment deployment =
-                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
-        Process mirror = new ProcessBuilder("sleep", "600").start();
-        try {
-            new ProcessTable(deployment).recordProcess(Node.REGISTRY, mirror.toHandle());
-            Files.move(directory.resolve("run/registry.pid"), directory.resolve("run/registry-mirror.pid"));
-
-            new LocalCluster(deployment, /* isDetached= */ false).close();
-
-            assertThat(mirror.onExit()).succeedsWithin(Duration.ofSeconds(30));
-        } finally {
-            mirror.destroyForcibly();
-        }
-    }
-
     private static HttpServer startStatusServer(Deployment deployment, Node node, String status, Duration delay)
             throws IOException {
         var address = new InetSocketAddress(

@@ -13,7 +13,6 @@ import com.lucerna.exchange.config.RevocationRecords;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Rules;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
@@ -170,14 +169,7 @@ public final class AdminCommand implements Subcommand {
 
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
-            ExchangeStatistics statistics = client.getStatistics();
-            if (statistics.rulesVersion() >= RulesVersion.V3) {
-                commands.setAccountLimits(accountId, maxOpenOrders, requestsPerSecond);
-            } else if (accountId <= statistics.maxAccountId()) {
-                commands.setAccount(accountId, maxOpenOrders, requestsPerSecond);
-            } else {
-                throw new UserInputException("account=" + accountId + " does not exist");
-            }
+            commands.setAccountLimits(accountId, maxOpenOrders, requestsPerSecond);
             return "set the limits of account " + accountId;
         }
     }

@@ -14,7 +14,6 @@ import com.lucerna.exchange.protocol.sbe.RiskLevel;
 import com.lucerna.exchange.protocol.sbe.TradingState;
 import java.math.BigDecimal;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -113,18 +112,8 @@ public final class RiskCommand implements Subcommand {
             int targetId = target.resolveId(client);
             Long orderLimit = maxOrderNotional == null ? null : Decimals.toCashUnits(maxOrderNotional);
             Long positionLimit = maxPositionNotional == null ? null : Decimals.toCashUnits(maxPositionNotional);
-            // A command that keeps nothing also works before a handoff to rules version 6.
-            Commands command = orderLimit != null
-                            && positionLimit != null
-                            && (preventsSelfTrades != null || level != RiskLevel.OWNER)
-                    ? new Commands()
-                            .setRiskLimits(
-                                    level,
-                                    targetId,
-                                    orderLimit,
-                                    positionLimit,
-                                    Objects.requireNonNullElse(preventsSelfTrades, false))
-                    : new Commands().updateRiskLimits(level, targetId, orderLimit, positionLimit, preventsSelfTrades);
+            Commands command =
+                    new Commands().updateRiskLimits(level, targetId, orderLimit, positionLimit, preventsSelfTrades);
             return reportResult(client.execute(command), "set the limits");
         }
 

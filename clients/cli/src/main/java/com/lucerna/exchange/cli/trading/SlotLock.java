@@ -20,7 +20,7 @@ record SlotLock(int slot, FileChannel channel) implements AutoCloseable {
     /** Half of an owner key's sessions, so that commands alone never make the exchange free a program's session. */
     private static final int SLOT_COUNT = 16;
 
-    /** Commands of earlier releases share the lock file, and use this many slots. */
+    /** Fixed, because the commands of every installed release share the lock file. */
     private static final int LOCK_BYTES_PER_KEY = 32;
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(5);

@@ -106,8 +106,7 @@ public final class SubAccountCommand implements Subcommand {
                             + (result.value() == 0
                                     ? "this one moved nothing"
                                     : "made transfer=" + result.value() + " with other terms");
-                case MALFORMED ->
-                    "; --client-id with an owner key needs rules version 6. An earlier attempt under that version may have executed, so check the balances before a repeat without the id";
+
                 default -> super.explainRejection(result);
             };
         }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.client.connection;
 
-import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
@@ -27,14 +26,8 @@ public final class FrameCodecs {
     final HeartbeatReplyDecoder heartbeatReply = new HeartbeatReplyDecoder();
     public final UnsafeBuffer replyView = new UnsafeBuffer();
 
-    /** Omits the fields that only a gateway sets, because a gateway of an earlier release would refuse them. */
     void sendHeartbeat(Link link, long timeMs) {
-        int length = MessageWriter.getMessageLength(
-                writer.begin(heartbeat).timeMs(timeMs).requestTimeMs(0));
-        link.send(
-                writer.getBuffer(),
-                0,
-                MessageVersions.downgradeMessage(heartbeat.buffer(), 0, length, /* version= */ 1));
+        sendMessage(link, writer.begin(heartbeat).timeMs(timeMs).requestTimeMs(0));
     }
 
     /** Sends the message that {@code encoder} wrote through {@link #writer}. */

@@ -2,6 +2,7 @@ package com.lucerna.exchange.client.connection;
 
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageValidator;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AbsenceEncoder;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
@@ -84,7 +85,6 @@ public final class GatewayConnector implements LinkListener {
     private @Nullable Link established;
     private boolean isConnecting;
     private boolean isLoginSent;
-    private boolean isCandidateAnswering;
 
     /** Whether the established link has ended while the candidate's login was in flight. */
     private boolean isLinkSuperseded;
@@ -525,11 +525,10 @@ public final class GatewayConnector implements LinkListener {
             return;
         }
         historyId = hello.historyId();
-        isCandidateAnswering = hello.answersHeartbeats() == Flag.YES;
         connectionNumber = session.hasLoggedIn()
                 ? connectionNumber + 1
                 : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(context.epochClock.time()));
-        sendAbsence(link, hello);
+        sendAbsence(link);
         if (options.subAccountId() != 0) {
             context.codecs.sendMessage(
                     link,
@@ -552,11 +551,8 @@ public final class GatewayConnector implements LinkListener {
     }
 
     /** The previous gateway may be unable to report the disconnect. */
-    private void sendAbsence(Link link, HelloDecoder hello) {
-        if (absenceStartMs != NOT_ABSENT
-                && options.cancelOnDisconnect()
-                && session.hasLoggedIn()
-                && hello.acceptsAbsence() == Flag.YES) {
+    private void sendAbsence(Link link) {
+        if (absenceStartMs != NOT_ABSENT && options.cancelOnDisconnect() && session.hasLoggedIn()) {
             int durationMs = Math.clamp(context.getNowMs() - absenceStartMs, 0, Integer.MAX_VALUE);
             context.codecs.sendMessage(
                     link, context.codecs.writer.begin(new AbsenceEncoder()).durationMs(durationMs));
@@ -564,6 +560,10 @@ public final class GatewayConnector implements LinkListener {
     }
 
     private void handleLoginReply(Link link, LoginReplyDecoder reply) {
+        if (MessageVersions.isOldRelease(reply.actingVersion())) {
+            session.handleFailure("gateway " + getAddress(orderIndex) + MessageVersions.OLD_RELEASE_REFUSAL);
+            return;
+        }
         switch (reply.status()) {
             case ACCEPTED -> {
                 candidate = null;
@@ -575,7 +575,7 @@ public final class GatewayConnector implements LinkListener {
                 establishedIndex = orderIndex;
                 establishedAddress = getAddress(orderIndex);
                 handleService();
-                monitor.handleLogin(isCandidateAnswering);
+                monitor.handleLogin();
                 balancer.handleLogin(orderIndex);
                 session.handleLogin(link, reply);
             }

@@ -4,7 +4,7 @@ import com.lucerna.exchange.transport.Link;
 
 /**
  * Sends a connection's heartbeats, and detects a silent gateway. The gateway answers a heartbeat by itself, so a slow cluster
- * or a failover does not look like a lost gateway. A gateway of an earlier release answers none, and is never suspected here.
+ * or a failover does not look like a lost gateway.
  */
 public final class GatewayMonitor {
     private static final int MAX_INTERVAL_MS = 5_000;
@@ -16,7 +16,6 @@ public final class GatewayMonitor {
     private static final int MIN_ANSWER_TIMEOUT_MS = 300;
 
     private final ConnectionContext context;
-    private boolean isAnswering;
     private long loginMs;
     private long lastHeartbeatMs;
     private long lastReceiveMs;
@@ -28,8 +27,7 @@ public final class GatewayMonitor {
         this.context = context;
     }
 
-    void handleLogin(boolean answersHeartbeats) {
-        isAnswering = answersHeartbeats;
+    void handleLogin() {
         loginMs = context.getNowMs();
         lastHeartbeatMs = loginMs;
         roundTripMs = 0;
@@ -55,23 +53,23 @@ public final class GatewayMonitor {
     public boolean isHeartbeatDue(boolean isWatched) {
         long nowMs = context.getNowMs();
         return nowMs - lastHeartbeatMs >= MAX_INTERVAL_MS
-                || (isWatched && isAnswering && !isWaiting && nowMs - lastReceiveMs >= WATCHED_SILENCE_MS);
+                || (isWatched && !isWaiting && nowMs - lastReceiveMs >= WATCHED_SILENCE_MS);
     }
 
     /** Returns whether a heartbeat is due for a reply that is owed since {@code owedSinceMs}. The intervals double. */
     public boolean isReplyLate(long owedSinceMs) {
         long startMs = Math.max(owedSinceMs, lastHeartbeatMs);
-        return isAnswering && context.getNowMs() - startMs >= Math.max(MIN_REPLY_SILENCE_MS, startMs - owedSinceMs);
+        return context.getNowMs() - startMs >= Math.max(MIN_REPLY_SILENCE_MS, startMs - owedSinceMs);
     }
 
     /** {@code clockMs} is the time at which the heartbeat leaves, which a pause can put long after the start of the duty cycle. */
     public void sendHeartbeat(Link link, long clockMs) {
         lastHeartbeatMs = context.getNowMs();
-        if (isAnswering && !isWaiting) {
+        if (!isWaiting) {
             isWaiting = true;
             waitStartMs = clockMs;
         }
-        context.codecs.sendHeartbeat(link, isAnswering ? clockMs - loginMs : 0);
+        context.codecs.sendHeartbeat(link, clockMs - loginMs);
     }
 
     /** Returns for how long, up to {@code pollTimeMs}, no frame has followed a heartbeat. */

@@ -15,7 +15,7 @@ public record HistoryPage<T>(
     /**
      * A period before the archive's start, past its retention, or in a hole. Both times are inclusive.
      *
-     * @param isExpired whether it is past the retention; an archive of an earlier release never says so
+     * @param isExpired whether it is past the retention
      */
     public record Gap(long fromTimeMs, long toTimeMs, boolean isExpired) {
         public Gap(long fromTimeMs, long toTimeMs) {

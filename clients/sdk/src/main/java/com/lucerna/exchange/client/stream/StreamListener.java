@@ -11,7 +11,7 @@ public interface StreamListener {
     /** Reports that the {@code FILLS} feed has delivered every fill up to the input {@code position}. */
     default void onFillsProgress(long position) {}
 
-    /** Reports, about once a second, that a stream without events is current. A gateway of an earlier release never does. */
+    /** Reports, about once a second, that a stream without events is current.  */
     default void onStreamHeartbeat(FeedKind feed, int marketId) {}
 
     /** Tells a listener of one stream, but not the session's, that the application has unsubscribed from that stream. */

@@ -215,7 +215,7 @@ public final class Subscriptions {
                         .intervalMs(subscription.intervalMs));
     }
 
-    /** Another number belongs to a subscription that the present one replaced. An older gateway sends 0. */
+    /** Another number belongs to a subscription that the present one replaced. 0 matches any. */
     private @Nullable StreamState findStream(FeedKind feed, int marketId, long subscribeNumber) {
         StreamState stream = subscriptions.get(computeKey(feed, marketId));
         return stream != null && (subscribeNumber == 0 || subscribeNumber == stream.subscribeNumber) ? stream : null;

@@ -22,7 +22,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 final class LogSource implements OperatorLink.Handler {
     private static final long LINK_TIMEOUT_MS = 5000;
 
-    /** An operator of release 0.1.0 refuses an archive only after a handshake on its consensus thread. */
+    /** An operator refuses a link only after a handshake on its consensus thread. */
     private static final long MAX_REDIAL_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long REDIAL_DELAY_STEP_NS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -11,7 +11,7 @@ import org.agrona.concurrent.NanoClock;
 
 /** Tracks which gateway shards answer this operator, and how quickly. */
 public final class GatewayReachability {
-    /** A gateway of the first release answers no probe, and sends a frame at least once a second. */
+    /** Until its first reply, a shard is reached while it sends frames, which it does at least once a second. */
     private static final long MAX_IDLE_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** Exceeds the spread of the times at which a gateway reconnects to the operators. */
@@ -50,7 +50,7 @@ public final class GatewayReachability {
             return probe.getSilenceNs(nowNs) >= ServingStatus.INTERVAL_NS;
         }
 
-        /** Returns whether the shard shows that it receives. One that answers no probes at all counts as receiving. */
+        /** Returns whether the shard shows that it receives. One that has not answered yet counts as receiving. */
         public boolean isReceiving(long nowNs) {
             return !probe.hasReply() || probe.getSilenceNs(nowNs) < ServingStatus.INTERVAL_NS * 3 / 2;
         }

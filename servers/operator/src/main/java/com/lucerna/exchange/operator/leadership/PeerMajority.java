@@ -38,11 +38,11 @@ public final class PeerMajority {
     /**
      * Takes a peer's status.
      *
-     * @param heldIndex the last committed entry on its disk, or 0 from an earlier release
+     * @param heldIndex the last committed entry on its disk
      * @param cannotStore whether it has synced no entry after its snapshot, or is short of log space although this operator is not
      */
     public void recordReport(int peerId, int unusableMask, long heldIndex, boolean cannotStore, long nowNs) {
-        boolean isStoring = !cannotStore && (heldIndex == 0 || heldIndex >= requiredHeldIndex);
+        boolean isStoring = !cannotStore && heldIndex >= requiredHeldIndex;
         unusableMasks[peerId] = unusableMask | (isStoring ? 0 : 1 << peerId);
         reportTimesNs[peerId] = nowNs;
         reportedMask |= 1 << peerId;

@@ -6,7 +6,7 @@ import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The extents of the other operators' logs, as they have reported them. An earlier release reports an empty log. */
+/** The extents of the other operators' logs, as they have reported them.  */
 public final class PeerLogs {
     private static final long STATUS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 

@@ -18,7 +18,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * those records are replaced, so such an entry shows that a gateway's disk was rolled back, and the recovery needs that gateway.
  */
 public final class ReadmissionCheck {
-    private static final int FIRST_SCHEMA_VERSION = 5;
 
     /** {@code term} is that of the recovery. The other two components identify the record's entry. */
     private record Query(long term, long recordTerm, long recordIndex) {
@@ -34,8 +33,7 @@ public final class ReadmissionCheck {
     private final PeerLinks peers;
     private final WitnessSetScanner scanner;
 
-    /** False for a peer of an earlier release. */
-    private final boolean[] acceptsQueries;
+    private final int operatorCount;
 
     private final Int2ObjectHashMap<Query> queriesByOperatorId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Reply> repliesByOperatorId = new Int2ObjectHashMap<>();
@@ -46,17 +44,13 @@ public final class ReadmissionCheck {
         this.raft = raft;
         this.peers = peers;
         scanner = new WitnessSetScanner(log, replica, restorer);
-        acceptsQueries = new boolean[spec.getOperatorCount()];
-    }
-
-    public void recordPeerVersion(int peerId, int schemaVersion) {
-        acceptsQueries[peerId] = schemaVersion >= FIRST_SCHEMA_VERSION;
+        operatorCount = spec.getOperatorCount();
     }
 
     /** Sends the query to each operator that has not answered it. The recovery of {@code term} repeats this call. */
     public void sendQueries(long term, ExclusionRecord record) {
         var query = new Query(term, record);
-        for (int id = 0; id < acceptsQueries.length && !record.gatewayIndexes().isEmpty(); id++) {
+        for (int id = 0; id < operatorCount && !record.gatewayIndexes().isEmpty(); id++) {
             if (!canAnswer(id) || hasAnswered(id, query)) {
                 continue;
             }
@@ -74,7 +68,7 @@ public final class ReadmissionCheck {
     }
 
     private boolean canAnswer(int id) {
-        return id == operatorId || (acceptsQueries[id] && peers.isConnected(id));
+        return id == operatorId || peers.isConnected(id);
     }
 
     private boolean hasAnswered(int id, Query query) {
@@ -85,7 +79,7 @@ public final class ReadmissionCheck {
     /** Returns the gateways of {@code record} that no operator in {@code operatorMask} has readmitted, or none until all have answered. */
     public Set<Integer> listExcludedGateways(long term, ExclusionRecord record, int operatorMask) {
         Set<Integer> excluded = new HashSet<>(record.gatewayIndexes());
-        for (int id = 0; id < acceptsQueries.length; id++) {
+        for (int id = 0; id < operatorCount; id++) {
             Reply reply = repliesByOperatorId.get(id);
             if (reply != null && reply.query().equals(new Query(term, record))) {
                 excluded.removeAll(reply.admittedGateways());

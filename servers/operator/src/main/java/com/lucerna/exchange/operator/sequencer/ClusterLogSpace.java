@@ -58,11 +58,11 @@ public final class ClusterLogSpace {
                 .toList();
     }
 
-    /** Takes a peer's status. An earlier release reports a {@code budgetBytes} of 0, and counts as having space. */
+    /** Takes a peer's status.  */
     public void recordPeerSpace(int peerId, long freeBytes, long budgetBytes, boolean hasState, long nowNs) {
         Follower reporter = followers.get(peerId);
-        reporter.reportedFreeBytes = budgetBytes == 0 ? Long.MAX_VALUE : freeBytes;
-        reporter.budgetBytes = budgetBytes == 0 ? Long.MAX_VALUE : budgetBytes;
+        reporter.reportedFreeBytes = freeBytes;
+        reporter.budgetBytes = budgetBytes;
         reporter.doneBytesAtReport = appender.getDoneBytes();
         reporter.expiryNs = nowNs + REPORT_TIMEOUT_NS;
         reporter.isReported = hasState;

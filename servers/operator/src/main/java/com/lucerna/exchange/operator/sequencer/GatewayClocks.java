@@ -19,10 +19,10 @@ final class GatewayClocks {
         this.monotonicClock = monotonicClock;
     }
 
-    /** Records a clock that was read after {@code probeTimeNs}. A gateway of an earlier release sends 0. */
+    /** Records a clock that was read after {@code probeTimeNs}.  */
     void recordTime(int gatewayIndex, long wallTimeMs, long probeTimeNs) {
         long nowNs = monotonicClock.nanoTime();
-        if (wallTimeMs > 0 && NANOSECONDS.toMillis(nowNs - probeTimeNs) <= 2 * MedianClock.TOLERANCE_MS) {
+        if (NANOSECONDS.toMillis(nowNs - probeTimeNs) <= 2 * MedianClock.TOLERANCE_MS) {
             offsetsMsByGatewayIndex.put(gatewayIndex, wallTimeMs - NANOSECONDS.toMillis(nowNs));
         }
     }

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.ExclusionRecord;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
@@ -231,7 +232,7 @@ public final class OrderPort extends FrameListener {
                                 : 0)
                 .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
         if (link.getAttachment() instanceof Shard shard && shard.isExcluded) {
-            // A shard of any release asks an operator in this role for nothing, and refuses its clients with
+            // A shard asks an operator in this role for nothing, and refuses its clients with
             // NO_MAJORITY.
             statusEncoder.role(OperatorRole.RECOVERING).isElected(Flag.NO);
         }
@@ -348,6 +349,9 @@ public final class OrderPort extends FrameListener {
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
             ShardHelloDecoder hello = frame.decode(helloDecoder);
+            if (MessageVersions.isOldRelease(hello.actingVersion())) {
+                throw new MalformedFrameException("shardId=" + hello.shardId() + MessageVersions.OLD_RELEASE_REFUSAL);
+            }
             Shard shard = getOwnShard(link, hello.shardId());
             witnesses.onReleasedHash(hello.releasedTerm(), hello.releasedLogIndex(), hello.releasedHashPrefix());
             attachShard(link, shard);
@@ -381,7 +385,7 @@ public final class OrderPort extends FrameListener {
                         .collect(Collectors.toSet()));
     }
 
-    /** A shard of an earlier release counts as a witness once it follows a leader, so it first learns what a lost disk of its own may have held. */
+    /** Tells a shard that starts to follow this leader what a lost disk of its own may have held. */
     private void introduceLog(Shard shard) {
         long commitIndex = status.role() == OperatorRole.LEADER ? witnesses.getNoticeIndex() : 0;
         if (shard.link != null && commitIndex > 0) {

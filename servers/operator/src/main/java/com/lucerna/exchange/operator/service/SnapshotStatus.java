@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.service;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The progress of a {@link SnapshotService}. An epoch of 0 means none.
@@ -40,7 +39,6 @@ public record SnapshotStatus(
     public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, List.of());
 
     public SnapshotStatus {
-        // The report of an earlier release lacks the field.
-        damagedFiles = List.copyOf(Objects.requireNonNullElse(damagedFiles, List.of()));
+        damagedFiles = List.copyOf(damagedFiles);
     }
 }

@@ -21,9 +21,7 @@ import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.JournalPage;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
-import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
-import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
 import java.io.IOException;
@@ -38,7 +36,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -367,26 +364,6 @@ class DepositRecoveryTest {
     }
 
     @Test
-    void copiesTheJournalOnceTheRegistryServesIt() {
-        var isUpgraded = new AtomicBoolean();
-        var operator = new ReceiptFile(
-                observeCalls((methodName, _) -> {
-                    if (methodName.equals("getJournalPage") && !isUpgraded.get()) {
-                        throw new RegistryRefusalException(RefusalCode.NOT_FOUND, "no such route");
-                    }
-                }),
-                directory);
-        Deposit deposit = depositFunds(1, 30);
-        assertThat(operator.renewReceipt()).isTrue();
-        isUpgraded.set(true);
-        operator.renewReceipt();
-
-        rollBackAndPresentReceipts(directory);
-
-        assertThat(readDeposits()).endsWith(deposit);
-    }
-
-    @Test
     void presentsNoReceiptThatItCouldNotStore() throws IOException {
         List<Object> presented = new ArrayList<>();
         var operator = new ReceiptFile(
@@ -402,19 +379,6 @@ class DepositRecoveryTest {
         assertThat(operator.renewReceipt()).isFalse();
 
         assertThat(presented).containsExactly(JournalReceipt.NONE, JournalReceipt.NONE, JournalReceipt.readFile(file));
-    }
-
-    @Test
-    void ignoresOnlyTheRefusalOfARegistryWithoutReceipts() {
-        Function<RefusalCode, ReceiptFile> createOperator = code -> new ReceiptFile(
-                interceptRenewals(_ -> {
-                    throw new RegistryRefusalException(code, "refused");
-                }),
-                directory);
-
-        assertThat(createOperator.apply(RefusalCode.NOT_FOUND).renewReceipt()).isFalse();
-        assertThatThrownBy(createOperator.apply(RefusalCode.INVALID_REQUEST)::renewReceipt)
-                .isInstanceOf(RegistryRefusalException.class);
     }
 
     private Registry interceptRenewals(UnaryOperator<JournalReceipt> renewal) {

@@ -215,15 +215,6 @@ final class JournalStateMachine implements AutoCloseable {
                                 + ", empty its data directory, and start it. Otherwise let the other two replicas reach each other.");
     }
 
-    /** Returns whether every other replica answers a route that earlier releases, which cannot apply a snapshot, lack. Any thread may call it. */
-    boolean canPeersApplySnapshots() {
-        try {
-            return peersById.values().stream().allMatch(peer -> peer.getResource("snapshotsupport", Boolean.class));
-        } catch (RegistryException _) {
-            return false;
-        }
-    }
-
     private Set<CopyResult> copyFromAll() {
         return peersById.keySet().stream().map(this::copyEntries).collect(Collectors.toSet());
     }

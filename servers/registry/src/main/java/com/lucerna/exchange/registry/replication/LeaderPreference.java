@@ -18,7 +18,7 @@ final class LeaderPreference {
         Arrays.fill(lastInferiorTimesNs, nowNs);
     }
 
-    /** The leader needs the operators' receipts. The first replica wins a tie, because earlier releases know only its address. */
+    /** The leader needs the operators' receipts. The first replica wins a tie, because clients try it first. */
     void samplePriorities(IntUnaryOperator prioritiesById, long nowNs) {
         for (int peerId = 0; peerId < lastInferiorTimesNs.length; peerId++) {
             int minPriority = prioritiesById.applyAsInt(replicaId) + (peerId == 0 ? 0 : 1);

@@ -180,11 +180,6 @@ public final class RaftJournal implements Journal, Replication {
         return credentials.reloadManifest().getVersion();
     }
 
-    @Override
-    public boolean canPeersApplySnapshots() {
-        return machine.canPeersApplySnapshots();
-    }
-
     private void commitEntries(List<JournalEntry> entries, boolean isReplacement) {
         synchronized (appendLock) {
             long term = getLeaderTerm();

@@ -45,11 +45,6 @@ public interface Replication {
         return handler.get();
     }
 
-    /** Returns false unless every other replica is up, and of a release that compacts the journal. */
-    default boolean canPeersApplySnapshots() {
-        return true;
-    }
-
     /** Reads the manifest file, and returns the version whose revocations the links to the other replicas enforce. */
     default long reloadManifestVersion() {
         return Long.MAX_VALUE;

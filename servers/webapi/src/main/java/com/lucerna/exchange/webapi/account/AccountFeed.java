@@ -154,10 +154,10 @@ final class AccountFeed implements SessionListener {
         if (feedGroup == null) {
             FeedGroups.Group group = groups.joinGroup(reply.accountId(), reply.ownerId());
             feedGroup = group;
-            group.budgets.setRateLimit(reply.requestsPerSecond());
             stream.closedOrders = group.closedOrders;
             stream.getSubscribers().shareBudget(group.budgets.copies(), () -> group.countFreeCopies(this));
         }
+        feedGroup.budgets.setRateLimit(reply.requestsPerSecond());
     }
 
     @Override

@@ -16,7 +16,6 @@ import tools.jackson.databind.JsonNode;
  * in one asset, and one position for each market.
  */
 public final class ConfigurationEndpoints {
-    private static final int FEE_TIER_RULES_VERSION = 5;
 
     private final MarketCatalog catalog;
 
@@ -53,12 +52,7 @@ public final class ConfigurationEndpoints {
     }
 
     private static CompletableFuture<OwnerState.FeeTier> readRates(WebAccount account, MarketParameters market) {
-        return account.session
-                .readStatistics()
-                .thenCompose(exchange -> exchange.rulesVersion() < FEE_TIER_RULES_VERSION
-                        ? CompletableFuture.completedFuture(
-                                new OwnerState.FeeTier(0, market.makerFeePpm(), market.takerFeePpm()))
-                        : account.session.readOwner().thenApply(owner -> owner.computeRates(market)));
+        return account.session.readOwner().thenApply(owner -> owner.computeRates(market));
     }
 
     private CompletableFuture<Market> readMarket(WebAccount account, Parameters parameters) {

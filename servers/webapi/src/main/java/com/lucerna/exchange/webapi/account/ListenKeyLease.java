@@ -6,10 +6,9 @@ import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
 import com.lucerna.exchange.webapi.call.ApiException;
-import com.lucerna.exchange.webapi.legacy.LoginRegisters;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
 import com.lucerna.exchange.webapi.session.ListenKeyState;
-import com.lucerna.exchange.webapi.session.RulesTracker;
+import com.lucerna.exchange.webapi.session.RulesCheck;
 import com.lucerna.exchange.webapi.session.SharedRead;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +19,7 @@ import org.agrona.concurrent.EpochClock;
 public final class ListenKeyLease {
     private final AsyncSession session;
     private final CallTimeouts timeouts;
-    private final RulesTracker rules;
-    private final LoginRegisters legacyRegisters;
+    private final RulesCheck rules;
     private final UserSubscribers subscribers;
     private final EpochClock clock;
     private final SharedRead<ListenKeyState> stateRead = new SharedRead<>(() -> executeAction(ListenKeyAction.READ));
@@ -33,14 +31,12 @@ public final class ListenKeyLease {
     ListenKeyLease(
             AsyncSession session,
             CallTimeouts timeouts,
-            RulesTracker rules,
-            LoginRegisters legacyRegisters,
+            RulesCheck rules,
             UserSubscribers subscribers,
             EpochClock clock) {
         this.session = session;
         this.timeouts = timeouts;
         this.rules = rules;
-        this.legacyRegisters = legacyRegisters;
         this.subscribers = subscribers;
         this.clock = clock;
     }
@@ -63,22 +59,22 @@ public final class ListenKeyLease {
      * The call has no signature, so only these mark a late attempt, which could delete the next listen key.
      */
     public CompletableFuture<?> deleteKey(OptionalInt keyGeneration, BooleanSupplier isCallerConnected) {
-        return timeouts.limitWait(rules.readVersion())
-                .thenCompose(version -> readIsCurrent(keyGeneration, version).thenCompose(isCurrent -> {
+        return timeouts.limitWait(rules.readRules())
+                .thenCompose(_ -> readIsCurrent(keyGeneration).thenCompose(isCurrent -> {
                     if (!isCallerConnected.getAsBoolean()) {
                         throw new ApiException(ApiException.REFUSED, "refused: the client has closed the connection");
                     }
                     return isCurrent
-                            ? executeAction(ListenKeyAction.DELETE, version).thenApply(_ -> true)
+                            ? executeAction(ListenKeyAction.DELETE).thenApply(_ -> true)
                             : completedFuture(false);
                 }));
     }
 
     /** An empty {@code keyGeneration} denotes the current listen key. The cached state can lack a deletion at another gateway. */
-    private CompletableFuture<Boolean> readIsCurrent(OptionalInt keyGeneration, int rulesVersion) {
+    private CompletableFuture<Boolean> readIsCurrent(OptionalInt keyGeneration) {
         return keyGeneration.isEmpty()
                 ? completedFuture(true)
-                : executeAction(ListenKeyAction.READ, rulesVersion)
+                : executeAction(ListenKeyAction.READ)
                         .thenApply(state -> state.generation() == keyGeneration.getAsInt() && state.remainingMs() > 0);
     }
 
@@ -87,9 +83,8 @@ public final class ListenKeyLease {
      * holder cannot spend the account's rate limit.
      */
     public CompletableFuture<Void> runIfValid(int keyGeneration, Runnable action) {
-        return timeouts.limitWait(rules.readVersion())
-                .thenCompose(version -> keyGeneration < generation
-                                || (version > LoginRegisters.MAX_RULES_VERSION && isValid(keyGeneration))
+        return timeouts.limitWait(rules.readRules())
+                .thenCompose(_ -> keyGeneration < generation || isValid(keyGeneration)
                         ? completedFuture(true)
                         : stateRead.readValue().thenApply(_ -> true))
                 .thenRun(() -> {
@@ -98,9 +93,9 @@ public final class ListenKeyLease {
                 });
     }
 
-    /** Asks the exchange whether the open streams' listen key has expired, or with {@code mayMissDeletion}, has ended otherwise. */
-    void checkStreams(boolean mayMissDeletion) {
-        if (!subscribers.isEmpty() && (mayMissDeletion || !isValid(generation))) {
+    /** Asks the exchange whether the open streams' listen key has expired. */
+    void checkStreams() {
+        if (!subscribers.isEmpty() && !isValid(generation)) {
             var _ = stateRead.readValue();
         }
     }
@@ -115,22 +110,10 @@ public final class ListenKeyLease {
     }
 
     private CompletableFuture<ListenKeyState> executeAction(ListenKeyAction action) {
-        return timeouts.limitWait(rules.readVersion()).thenCompose(version -> executeAction(action, version));
-    }
-
-    private CompletableFuture<ListenKeyState> executeAction(ListenKeyAction action, int rulesVersion) {
-        return (rulesVersion > LoginRegisters.MAX_RULES_VERSION
-                        ? submitCommand(action)
-                        : legacyRegisters.updateListenKey(action))
-                .thenApply(this::applyState);
-    }
-
-    private CompletableFuture<ListenKeyState> submitCommand(ListenKeyAction action) {
         return session.submit(new Commands().updateListenKey(action))
                 .getFirst()
                 .thenApply(result -> switch (result.code()) {
-                    case OK -> new ListenKeyState((int) result.orderId(), result.value());
-                    case MALFORMED -> throw rules.invalidateVersion();
+                    case OK -> applyState(new ListenKeyState((int) result.orderId(), result.value()));
                     default -> throw ApiException.fromResultCode(result.code());
                 });
     }

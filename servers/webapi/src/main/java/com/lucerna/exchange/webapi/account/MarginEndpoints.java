@@ -18,13 +18,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and sets an account's leverage and margin mode in a market, and adjusts the margin of an isolated position. */
 public final class MarginEndpoints {
-    private static final int MIN_RULES_VERSION = 5;
 
     private final MarketCatalog catalog;
 
@@ -44,8 +42,7 @@ public final class MarginEndpoints {
             }
             return executeCommand(
                             account,
-                            () -> submitCommand(
-                                    account, ticket, new Commands().setLeverage(market.getId(), (int) leverage)),
+                            submitCommand(account, ticket, new Commands().setLeverage(market.getId(), (int) leverage)),
                             market,
                             margin -> brackets.getLeverage(margin.leverage()) == leverage,
                             Map.of(
@@ -63,7 +60,7 @@ public final class MarginEndpoints {
         return catalog.resolveMarket(parameters.getText("symbol"))
                 .thenCompose(market -> executeCommand(
                         account,
-                        () -> submitCommand(account, ticket, new Commands().setMarginMode(market.getId(), mode)),
+                        submitCommand(account, ticket, new Commands().setMarginMode(market.getId(), mode)),
                         market,
                         margin -> margin.mode() == mode,
                         Map.of()))
@@ -82,8 +79,7 @@ public final class MarginEndpoints {
         return catalog.resolveMarket(parameters.getText("symbol"))
                 .thenCompose(market -> executeCommand(
                         account,
-                        () -> OwnerCalls.submitTransfer(
-                                account,
+                        OwnerCalls.submitTransfer(
                                 parameters,
                                 "clientTranId",
                                 clientId -> submitCommand(
@@ -121,45 +117,32 @@ public final class MarginEndpoints {
     }
 
     private static CompletableFuture<CommandResult> submitCommand(WebAccount account, Ticket ticket, Commands command) {
-        return ticket.submitInOrder(() -> account.matchingCommands.submitCommand(command));
+        return ticket.submitInOrder(() -> account.session.submit(command).getFirst());
     }
 
-    /** A command that selects the setting in force also succeeds under earlier rules, which have only the default, and for a read-only key. */
+    /** A command that selects the setting in force also succeeds for a read-only key. */
     private static CompletableFuture<Boolean> executeCommand(
             WebAccount account,
-            Supplier<CompletableFuture<CommandResult>> submitter,
+            CompletableFuture<CommandResult> outcome,
             Market market,
             Predicate<AccountState.Margin> selectsSetting,
             Map<ResultCode, Integer> errorCodes) {
-        return account.session.readStatistics().thenCompose(exchange -> {
-            if (exchange.rulesVersion() >= MIN_RULES_VERSION) {
-                return submitter
-                        .get()
-                        .thenCompose(result -> result.code() == ResultCode.NOT_PERMITTED
-                                ? account.session
-                                        .readAccount()
-                                        .thenApply(state -> selectsSetting.test(state.getMargin(market.getId()))
-                                                ? ResultCode.OK
-                                                : result.code())
-                                : CompletableFuture.completedFuture(result.code()))
-                        .thenApply(resultCode -> {
-                            if (resultCode != ResultCode.OK) {
-                                Integer code = errorCodes.get(resultCode);
-                                throw code == null
-                                        ? ApiException.fromResultCode(resultCode)
-                                        : new ApiException(code, resultCode.name());
-                            }
-                            return true;
-                        });
-            }
-            if (!selectsSetting.test(AccountState.Margin.createDefault(market.getId()))) {
-                throw new ApiException(
-                        ApiException.BAD_PARAMETER,
-                        "Under rulesVersion=" + exchange.rulesVersion()
-                                + " every market has cross margin at its highest leverage.");
-            }
-            return CompletableFuture.completedFuture(true);
-        });
+        return outcome.thenCompose(result -> result.code() == ResultCode.NOT_PERMITTED
+                        ? account.session
+                                .readAccount()
+                                .thenApply(state -> selectsSetting.test(state.getMargin(market.getId()))
+                                        ? ResultCode.OK
+                                        : result.code())
+                        : CompletableFuture.completedFuture(result.code()))
+                .thenApply(resultCode -> {
+                    if (resultCode != ResultCode.OK) {
+                        Integer code = errorCodes.get(resultCode);
+                        throw code == null
+                                ? ApiException.fromResultCode(resultCode)
+                                : new ApiException(code, resultCode.name());
+                    }
+                    return true;
+                });
     }
 
     /** The tiers may have changed since the last read. The small read before theirs charges the call to the account's rate limit. */

@@ -6,7 +6,6 @@ import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OwnerRequest;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Flag;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
@@ -16,7 +15,6 @@ import java.util.function.Function;
 
 /** Sends the commands that move cash or change keys. An owner key signs these itself, and the gateway only forwards the signature. */
 final class OwnerCalls {
-    private static final int PERMANENT_ID_RULES_VERSION = 6;
 
     private OwnerCalls() {}
 
@@ -26,33 +24,16 @@ final class OwnerCalls {
 
     /**
      * Calls {@code submitter} with the client id in the parameter {@code name}. Without one, the signature
-     * serves as the id, so that a replayed call moves nothing. A signature expires, so a prefix makes that id temporary. Earlier
-     * rules, which may have returned since the lookup, reject the prefix, and get the id that an earlier release's gateway derives.
+     * serves as the id, so that a replayed call moves nothing. A signature expires, so a prefix makes that id temporary.
      */
     static CompletableFuture<CommandResult> submitTransfer(
-            WebAccount account,
-            Parameters parameters,
-            String name,
-            Function<String, CompletableFuture<CommandResult>> submitter) {
+            Parameters parameters, String name, Function<String, CompletableFuture<CommandResult>> submitter) {
         if (parameters.has(name)) {
             return submitter.apply(parameters.getText(name));
         }
         String derivedId = HexFormat.of()
                 .formatHex(parameters.getSignature("signature"), 0, Limits.DERIVED_TRANSFER_ID_DIGITS / 2);
-        return hasPermanentIds(account)
-                .thenCompose(isPermanent -> isPermanent
-                        ? submitter
-                                .apply(Limits.DERIVED_TRANSFER_ID_PREFIX + derivedId)
-                                .thenCompose(result -> result.code() == ResultCode.INVALID_PARAMETER
-                                        ? submitter.apply(derivedId)
-                                        : CompletableFuture.completedFuture(result))
-                        : submitter.apply(derivedId));
-    }
-
-    private static CompletableFuture<Boolean> hasPermanentIds(WebAccount account) {
-        return account.timeouts
-                .limitWait(account.rules.getVersion())
-                .thenApply(version -> version >= PERMANENT_ID_RULES_VERSION);
+        return submitter.apply(Limits.DERIVED_TRANSFER_ID_PREFIX + derivedId);
     }
 
     static CompletableFuture<CommandResult> executeRequest(
@@ -67,24 +48,12 @@ final class OwnerCalls {
                         account,
                         ticket,
                         request.encodeCommand(key.exchangeId(), key.keyId(), key.publicKey(), nonce, _ -> signature)))
-                .thenApply(result -> {
-                    // Earlier rules cannot store the id, so without it a retry with a new nonce would execute again.
-                    if (result.code() == ResultCode.MALFORMED
-                            && !request.clientTransferId().isEmpty()) {
-                        throw new ApiException(
-                                ApiException.OUTCOME_UNKNOWN,
-                                "An owner key's clientTranId needs rules version " + PERMANENT_ID_RULES_VERSION
-                                        + ". This call moved nothing, but an earlier attempt may have."
-                                        + " Repeat the first attempt's nonce and ownerSignature without clientTranId.");
-                    }
-                    return checkResult(result);
-                });
+                .thenApply(OwnerCalls::checkResult);
     }
 
     static CompletableFuture<CommandResult> executeTransfer(
             WebAccount account, Ticket ticket, Parameters parameters, String name, Function<String, Commands> encoder) {
-        return submitTransfer(
-                        account, parameters, name, clientId -> submitCommand(account, ticket, encoder.apply(clientId)))
+        return submitTransfer(parameters, name, clientId -> submitCommand(account, ticket, encoder.apply(clientId)))
                 .thenApply(OwnerCalls::checkResult);
     }
 

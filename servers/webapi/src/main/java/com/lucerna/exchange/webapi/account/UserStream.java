@@ -295,7 +295,7 @@ public final class UserStream {
         }
         Market market = catalog.getMarket(order.marketId());
         long eventTimeMs = fill == null ? order.updateTimeMs() : fill.timeMs();
-        // Order events have no time before rules version 3.
+        // An order whose last change was under rules version 2 has no time.
         long timeMs = eventTimeMs == 0 ? clock.time() : eventTimeMs;
         ObjectNode fields = renameFields(OrderFormat.formatOrder(order, market))
                 .put("x", executionType)

@@ -6,13 +6,11 @@ import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
-import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
-import com.lucerna.exchange.webapi.legacy.LoginRegisters;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
-import com.lucerna.exchange.webapi.session.RulesTracker;
+import com.lucerna.exchange.webapi.session.RulesCheck;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -33,18 +31,15 @@ public final class WebAccount {
     public final UserStream stream;
     public final EpochClock clock;
     public final ListenKeyLease listenKeyLease;
-    public final MatchingCommands matchingCommands;
     public final UnknownPlacements unknownPlacements;
     public final RecentCancels recentCancels;
-    public final PlacedOrders placedOrders = new PlacedOrders();
 
     /** Bounds the memory of the lists of orders and positions that are being read or formatted. */
     private final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
 
     final CallTimeouts timeouts;
     private final AccountFeed feed;
-    final RulesTracker rules;
-    private final LoginRegisters legacyRegisters;
+    private final RulesCheck rules;
 
     private @Nullable PublicKeyState publicKey;
 
@@ -56,11 +51,10 @@ public final class WebAccount {
 
     public WebAccount(
             SessionGroup group,
-            Network network,
             SessionOptions options,
             UserStream stream,
             FeedGroups feedGroups,
-            RulesTracker rules,
+            RulesCheck rules,
             EpochClock clock) {
         this.timeouts = new CallTimeouts(group);
         this.keyId = options.apiKey().keyId();
@@ -70,11 +64,8 @@ public final class WebAccount {
         this.recentCancels = new RecentCancels(clock);
         this.feed = new AccountFeed(group, options, stream, feedGroups, this::advanceListenKey);
         this.session = feed.session;
-        this.matchingCommands = new MatchingCommands(session, timeouts, rules);
         this.rules = rules;
-        this.legacyRegisters = new LoginRegisters(network, options, timeouts, clock, this::setRateLimit);
-        this.listenKeyLease =
-                new ListenKeyLease(session, timeouts, rules, legacyRegisters, stream.getSubscribers(), clock);
+        this.listenKeyLease = new ListenKeyLease(session, timeouts, rules, stream.getSubscribers(), clock);
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
     }
 
@@ -82,27 +73,17 @@ public final class WebAccount {
         listenKeyLease.advanceGeneration(generation);
     }
 
-    private void setRateLimit(int requestsPerSecond) {
-        FeedGroups.Group group = feed.findGroup();
-        if (group != null) {
-            group.budgets.setRateLimit(requestsPerSecond);
-        }
-    }
-
-    /** Under present rules this sends nothing unless the listen key's last known expiry has passed, or the owner's input has paused. */
+    /** Sends nothing unless the listen key's last known expiry has passed, or the owner's input has paused. */
     private void refreshState() {
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
         recentCancels.removeExpiredEntries();
-        var _ = rules.getVersion().thenAccept(version -> {
-            boolean isLegacy = version <= LoginRegisters.MAX_RULES_VERSION;
-            FeedGroups.Group group = feed.findGroup();
-            if (isLegacy
-                    || (group != null
-                            && group.budgets.getInputBudget(feed.getScopes()).takePauseFlag())) {
-                legacyRegisters.refreshRateLimit();
-            }
-            listenKeyLease.checkStreams(/* mayMissDeletion= */ isLegacy);
-        });
+        listenKeyLease.checkStreams();
+        FeedGroups.Group group = feed.findGroup();
+        if (group != null && group.budgets.getInputBudget(feed.getScopes()).takePauseFlag()) {
+            // Only the reply to a login has the rate limit, which may have been raised. The present link serves until
+            // then.
+            session.getSession().connect();
+        }
     }
 
     CompletableFuture<Integer> waitForLogin() {
@@ -110,7 +91,8 @@ public final class WebAccount {
             return CompletableFuture.failedFuture(
                     new ApiException(ApiException.BAD_API_KEY, "The exchange has ended the session of this API key."));
         }
-        return timeouts.limitWait(session.getFirstLogin()).whenComplete((_, _) -> feed.subscribeIfUnrecorded());
+        return timeouts.limitWait(rules.checkRules().thenCompose(_ -> session.getFirstLogin()))
+                .whenComplete((_, _) -> feed.subscribeIfUnrecorded());
     }
 
     /** Returns the user data stream once it runs, or fails if the key may not read it. */

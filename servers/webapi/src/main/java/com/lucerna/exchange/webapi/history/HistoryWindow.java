@@ -137,7 +137,6 @@ public final class HistoryWindow<T> {
 
     /** Reads every update of {@code order}, the oldest first, or fails if the archive may lack one. */
     static CompletableFuture<List<AccountEvent.OrderUpdate>> readUpdates(AsyncSession session, OrderState order) {
-        // An archive of an earlier release ignores the order id.
         var window = new HistoryWindow<AccountEvent>(
                 session,
                 _ -> 0,

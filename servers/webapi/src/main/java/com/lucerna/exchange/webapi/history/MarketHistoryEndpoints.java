@@ -42,7 +42,7 @@ public final class MarketHistoryEndpoints {
                 "GET /fapi/v1/fundingRate", this::listFundingRates);
     }
 
-    /** Omits deleveraging, as the candles do. An archive of an earlier release ignores the query's kinds. */
+    /** Omits deleveraging, as the candles do.  */
     private CompletableFuture<JsonNode> listTrades(
             Parameters parameters, BiFunction<PublicTrade, Market, ObjectNode> formatter) {
         return data.getCatalog()

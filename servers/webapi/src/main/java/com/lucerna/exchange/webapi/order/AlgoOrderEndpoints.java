@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.order;
 
+import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
@@ -48,32 +49,21 @@ public final class AlgoOrderEndpoints {
         return orders.listOrders(
                 account,
                 parameters,
-                OpenOrderLists::readStops,
+                AsyncSession::readOpenStops,
                 order -> isUntriggered(order) && (algoId == 0 || order.orderId() == algoId),
                 OrderFormat::formatAlgoOrder);
     }
 
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
         parameters.checkNames(Set.of("symbol", "algoId", "clientAlgoId"));
-        return account.matchingCommands
-                .checkSupport()
-                .thenCompose(isSupported -> isSupported
-                        ? cancelMatchingOrder(account, ticket, parameters)
-                        : cancelAfterRead(account, ticket, parameters));
-    }
 
-    private CompletableFuture<JsonNode> cancelMatchingOrder(WebAccount account, Ticket ticket, Parameters parameters) {
         var key = new CancelKey(parameters, parameters.getLong("algoId", 0), getClientAlgoId(parameters));
         int marketId = orders.getMarketId(parameters);
         var command = new Commands()
                 .cancelMatchingOrder(key.orderId(), key.clientOrderId(), marketId, /* requiresTrigger= */ true);
         return OrderTargets.executeMatching(
                         ticket,
-                        () -> OrderTargets.submitCancel(
-                                account,
-                                key,
-                                () -> account.matchingCommands.submitCommand(command),
-                                createFilter(parameters)),
+                        () -> OrderTargets.submitCancel(account, key, command, createFilter(parameters)),
                         () -> readOrder(account, parameters))
                 .thenCompose(result -> {
                     boolean needsRead = key.clientOrderId().isEmpty() || (marketId == 0 && result.filledLots() > 0);
@@ -87,18 +77,6 @@ public final class AlgoOrderEndpoints {
                                             .or(() -> Optional.of(key.clientOrderId())
                                                     .filter(id -> !id.isEmpty()))));
                 });
-    }
-
-    private CompletableFuture<JsonNode> cancelAfterRead(WebAccount account, Ticket ticket, Parameters parameters) {
-        return OrderTargets.readTarget(
-                        account,
-                        ticket,
-                        parameters.getLong("algoId", 0),
-                        getClientAlgoId(parameters),
-                        createFilter(parameters))
-                .thenCompose(order -> ticket.submitInOrder(() -> cancelStop(account, parameters, order))
-                        .thenApply(
-                                result -> formatCancel(result, order.marketId(), Optional.of(order.clientOrderId()))));
     }
 
     /** Unlike on Binance, a stop that can be cancelled may have fills. {@code marketId} is 0 if it is unknown. */
@@ -118,9 +96,6 @@ public final class AlgoOrderEndpoints {
         var scope = new Parameters(Map.of("symbol", parameters.getText("symbol")));
         return ticket.waitForEarlierResults()
                 .thenCompose(_ -> account.limitLists(() -> orders.readStops(account, scope)))
-                .thenApply(open -> open.stream()
-                        .filter(order -> order.triggerPriceTicks() != 0)
-                        .toList())
                 .thenCompose(stops -> new CancelAllCall(
                                 account, "algoOpenOrders", parameters, orders.getMarketId(scope))
                         .recordCall(stops)
@@ -160,7 +135,7 @@ public final class AlgoOrderEndpoints {
     }
 
     private static CompletableFuture<CommandResult> cancelStop(WebAccount account, Parameters call, OrderState order) {
-        return OrderTargets.cancelInAnyMarket(account, new CancelKey(call, order.orderId(), ""), _ -> true);
+        return OrderTargets.cancelInAnyMarket(account, new CancelKey(call, order.orderId(), ""));
     }
 
     private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {

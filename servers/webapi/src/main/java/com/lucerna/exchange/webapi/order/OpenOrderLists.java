@@ -1,9 +1,7 @@
 package com.lucerna.exchange.webapi.order;
 
 import com.lucerna.exchange.client.AsyncSession;
-import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.util.List;
@@ -30,15 +28,6 @@ final class OpenOrderLists {
     /** Reads the orders of a market, or of all for {@code marketId} 0, until it has more than {@code maxCount}. */
     interface OrderReader {
         CompletableFuture<List<OrderState>> readOrders(AsyncSession session, int marketId, int maxCount);
-    }
-
-    /** Reads at least the orders with a trigger. Rules before version 5 list them only with all others. */
-    static CompletableFuture<List<OrderState>> readStops(AsyncSession session, int marketId, int maxCount) {
-        return session.readOpenStops(marketId, maxCount)
-                .exceptionallyCompose(failure -> failure.getCause() instanceof ExchangeException.QueryRejected rejected
-                                && rejected.getCode() == ResultCode.MALFORMED
-                        ? session.readOpenOrders(marketId, maxCount)
-                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Passes the orders of {@code reader} to {@code handler}. */

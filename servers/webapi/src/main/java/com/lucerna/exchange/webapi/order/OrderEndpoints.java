@@ -8,6 +8,7 @@ import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.RecentCancels.CancelKey;
 import com.lucerna.exchange.webapi.account.WebAccount;
@@ -22,6 +23,7 @@ import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.order.OrderParser.Dialect;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -86,11 +87,7 @@ public final class OrderEndpoints {
         String clientOrderId = getClientOrderId(parameters);
         return catalog.resolveMarket(parameters.getText("symbol")).thenCompose(market -> {
             var terms = AmendTerms.parseTerms(parameters, market);
-            return account.matchingCommands
-                    .checkSupport()
-                    .thenCompose(isSupported -> isSupported
-                            ? amendMatchingOrder(account, ticket, orderId, clientOrderId, terms)
-                            : amendAfterRead(account, ticket, orderId, clientOrderId, terms))
+            return amendMatchingOrder(account, ticket, orderId, clientOrderId, terms)
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateAmendError(failure)))
                     .thenCompose(amend -> describeAmend(account, amend, terms));
         });
@@ -142,24 +139,13 @@ public final class OrderEndpoints {
                         terms.triggerPriceTicks());
         return OrderTargets.executeMatching(
                         ticket,
-                        () -> account.matchingCommands.submitCommand(command),
+                        () -> account.session.submit(command).getFirst(),
                         () -> findOrder(account, orderId, clientOrderId, terms::hasMarketOf)
                                 .thenAccept(terms::checkOrder))
                 .thenCompose(result -> result.status() == OrderStatus.CANCELLED
                         ? completedFuture(new Amend(result, Optional.empty()))
                         : OrderResults.readTerms(account, result.orderId())
                                 .thenApply(order -> new Amend(result, order)));
-    }
-
-    private static CompletableFuture<Amend> amendAfterRead(
-            WebAccount account, Ticket ticket, long orderId, String clientOrderId, AmendTerms terms) {
-        return OrderTargets.readTarget(account, ticket, orderId, clientOrderId, terms::hasMarketOf)
-                .thenCompose(order -> {
-                    terms.checkOrder(order);
-                    var command = new Commands().amendOrder(order.orderId(), terms.priceTicks(), terms.quantityLots());
-                    return ticket.submitInOrder(() -> OrderResults.executeCommand(account, command))
-                            .thenApply(result -> new Amend(result, Optional.of(order)));
-                });
     }
 
     private CompletableFuture<JsonNode> describeAmend(WebAccount account, Amend amend, AmendTerms terms) {
@@ -176,43 +162,33 @@ public final class OrderEndpoints {
 
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
         parameters.checkNames(Set.of("symbol", "orderId", "origClientOrderId"));
-        return checkSymbol(account, ticket, parameters)
-                .thenCompose(marketId ->
-                        ticket.submitInOrder(() -> submitCancel(account, parameters, parameters, marketId)));
+        return resolveMarketId(parameters)
+                .thenCompose(marketId -> ticket.submitInOrder(
+                        () -> submitCancel(account, createCancelKey(parameters, parameters), marketId)));
     }
 
-    /** Returns the id of the market that the engine must check, or 0 if the call names none or the rules have no such check. */
-    private CompletableFuture<Integer> checkSymbol(WebAccount account, Ticket ticket, Parameters parameters) {
-        long orderId = parameters.getLong("orderId", 0);
-        String clientOrderId = getClientOrderId(parameters);
-        if (!parameters.has("symbol")) {
-            return completedFuture(0);
-        }
-        return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> account.matchingCommands
-                        .checkSupport()
-                        .thenCompose(isSupported -> isSupported
-                                ? completedFuture(market.getId())
-                                : OrderTargets.checkMarket(account, ticket, orderId, clientOrderId, market)
-                                        .thenApply(_ -> 0)));
+    /** Returns the id of the market that the engine must check, or 0 if the call names none. */
+    private CompletableFuture<Integer> resolveMarketId(Parameters parameters) {
+        return parameters.has("symbol")
+                ? catalog.resolveMarket(parameters.getText("symbol")).thenApply(Market::getId)
+                : completedFuture(0);
     }
 
     private static String getClientOrderId(Parameters parameters) {
         return parameters.getLong("orderId", 0) == 0 ? parameters.getText("origClientOrderId") : "";
     }
 
+    private static CancelKey createCancelKey(Parameters call, Parameters item) {
+        return new CancelKey(call, item.getLong("orderId", 0), getClientOrderId(item));
+    }
+
     /** The read for the reply's fields follows the cancel at once, and is repeated if it overtakes it. */
-    private CompletableFuture<JsonNode> submitCancel(
-            WebAccount account, Parameters call, Parameters item, int marketId) {
-        long orderId = item.getLong("orderId", 0);
-        String clientOrderId = getClientOrderId(item);
-        var key = new CancelKey(call, orderId, clientOrderId);
+    private CompletableFuture<JsonNode> submitCancel(WebAccount account, CancelKey key, int marketId) {
         CompletableFuture<CommandResult> outcome = marketId == 0
-                ? OrderTargets.cancelInAnyMarket(
-                        account, key, order -> !call.has("symbol") || order.marketId() == getMarketId(call))
+                ? OrderTargets.cancelInAnyMarket(account, key)
                 : OrderTargets.cancelInMarket(account, key, catalog.getMarket(marketId));
         CompletableFuture<Optional<OrderState>> firstRead =
-                account.session.readOrder(orderId, clientOrderId).exceptionally(_ -> Optional.empty());
+                account.session.readOrder(key.orderId(), key.clientOrderId()).exceptionally(_ -> Optional.empty());
         return outcome.thenCompose(result -> account.limitDescription(
                 firstRead.thenCompose(order -> describeCancelledOrder(account, result, order)),
                 formatBareCancel(result)));
@@ -249,22 +225,30 @@ public final class OrderEndpoints {
         parameters.checkNames(Set.of("symbol", listName));
         String idName = listName.startsWith("orig") ? "origClientOrderId" : "orderId";
         String symbol = parameters.getText("symbol");
-        // Each item starts inside a stage, so that its failure stays its own.
-        List<CompletableFuture<Supplier<CompletableFuture<JsonNode>>>> checkedItems = parameters
+        List<Parameters> items = parameters
                 .getArray(listName, MAX_BATCH_LENGTH)
                 .valueStream()
-                .map(id -> Parameters.fromJson(
-                        Json.createObject().put("symbol", symbol).set(idName, id)))
-                .map(item -> completedFuture(item)
-                        .thenCompose(_ -> checkSymbol(account, ticket, item))
-                        .<Supplier<CompletableFuture<JsonNode>>>thenApply(
-                                marketId -> () -> submitCancel(account, parameters, item, marketId)))
+                .map(id -> Parameters.fromJson(Json.createObject().set(idName, id)))
                 .toList();
-        return Futures.collectAll(checkedItems)
-                .handle((_, _) -> true)
-                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectCancels(checkedItems.stream()
-                        .map(checked -> checked.thenCompose(Supplier::get))
+        CompletableFuture<Market> market = catalog.resolveMarket(symbol);
+        Map<CancelKey, CompletableFuture<JsonNode>> repliesByKey = new HashMap<>();
+        // Each item starts inside a stage, so that its failure stays its own.
+        return market.handle((_, _) -> true)
+                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectCancels(items.stream()
+                        .map(item -> market.thenCompose(resolved ->
+                                submitItem(account, createCancelKey(parameters, item), resolved.getId(), repliesByKey)))
                         .toList())));
+    }
+
+    /** Only the first item that names an order can succeed. A later one would otherwise count as a resend of it. */
+    private CompletableFuture<JsonNode> submitItem(
+            WebAccount account, CancelKey key, int marketId, Map<CancelKey, CompletableFuture<JsonNode>> repliesByKey) {
+        CompletableFuture<JsonNode> firstReply = repliesByKey.get(key);
+        return firstReply == null
+                ? repliesByKey.computeIfAbsent(key, _ -> submitCancel(account, key, marketId))
+                : firstReply.thenApply(_ -> {
+                    throw ApiException.fromResultCode(ResultCode.ORDER_NOT_OPEN);
+                });
     }
 
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
@@ -356,7 +340,7 @@ public final class OrderEndpoints {
 
     CompletableFuture<List<OrderState>> readStops(WebAccount account, Parameters parameters) {
         return openOrderLists.readOrders(
-                account, OpenOrderLists::readStops, getMarketId(parameters), CompletableFuture::completedFuture);
+                account, AsyncSession::readOpenStops, getMarketId(parameters), CompletableFuture::completedFuture);
     }
 
     int getMarketId(Parameters parameters) {

@@ -9,7 +9,6 @@ import com.lucerna.exchange.protocol.Hmac;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
@@ -80,8 +79,6 @@ final class OrderPlacements {
                             : CompletableFuture.failedFuture(createUnknownError(order))));
             if (retries.getLast().isEmpty()) {
                 commands.placeOrder(OrderParser.toRequest(order.order()));
-                account.placedOrders.addSubmission(
-                        order.order().clientOrderId(), order.order().marketId());
             }
         }
         Iterator<CompletableFuture<CommandResult>> outcomes = commands.getCount() == 0
@@ -119,15 +116,12 @@ final class OrderPlacements {
     private static CompletableFuture<OrderState> describeResult(
             WebAccount account, NewOrder order, CommandResult result) {
         OrderResults.checkResult(result);
-        account.placedOrders.addOrder(
-                result.orderId(), order.order().clientOrderId(), order.order().marketId());
+
         OrderState placed = order.order().withResult(result);
-        // A result has no cut size of a cancelled order, and no reason before rules version 5.
+        // A result has no cut size of a cancelled order.
         // Nor does it have the activation price that the engine chose for a trailing stop.
-        boolean isComplete = result.timeMs() != 0
-                && !(placed.stopOptions().isTrailing() && placed.triggerPriceTicks() == 0)
-                && (result.status() != OrderStatus.CANCELLED
-                        || (!placed.isReduceOnly() && placed.findCancelReason().isPresent()));
+        boolean isComplete = !(placed.stopOptions().isTrailing() && placed.triggerPriceTicks() == 0)
+                && (result.status() != OrderStatus.CANCELLED || !placed.isReduceOnly());
         return isComplete
                 ? CompletableFuture.completedFuture(placed)
                 : OrderResults.readBack(account, result.orderId()).thenApply(known -> known.orElse(placed));
@@ -181,11 +175,7 @@ final class OrderPlacements {
     private static boolean isSameRequest(OrderState known, OrderState requested) {
         OrderRequest original = OrderParser.toRequest(known.withTerms(
                 known.priceTicks(), known.requestedLots() == 0 ? known.quantityLots() : known.requestedLots()));
-        if (known.triggerKind() == TriggerKind.NULL_VAL && known.triggerPriceTicks() == requested.triggerPriceTicks()) {
-            // Rules version 2 reports no trigger kind and no self-trade mode.
-            original.setTrigger(requested.triggerKind(), known.triggerPriceTicks())
-                    .setSelfTradeMode(requested.selfTradeMode());
-        }
+
         return Arrays.equals(encodeRequest(original), encodeRequest(OrderParser.toRequest(requested)));
     }
 

@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.session;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +21,6 @@ public final class CallSequencer {
 
     private final StepQueue submissions = new StepQueue();
     private final StepQueue results = new StepQueue();
-    private CompletableFuture<Boolean> nextCallAdded = new CompletableFuture<>();
 
     private long commandCount;
 
@@ -81,11 +79,7 @@ public final class CallSequencer {
 
     /** Adds a call after all that were added before. It holds up later calls until {@link Ticket#release()}. */
     public Ticket addCall(CallTimeouts timeouts) {
-        CompletableFuture<Boolean> callAdded = nextCallAdded;
-        nextCallAdded = new CompletableFuture<>();
-        var ticket = new Ticket(timeouts, lastProgressNs, submissions.addStep(), results.addStep(), nextCallAdded);
-        callAdded.complete(true);
-        return ticket;
+        return new Ticket(timeouts, lastProgressNs, submissions.addStep(), results.addStep());
     }
 
     /** One call's position in the order. A wait that times out refuses the call, which has had no effect then. */
@@ -94,16 +88,10 @@ public final class CallSequencer {
         private final AtomicLong lastProgressNs;
         private final StepQueue.Step submission;
         private final StepQueue.Step result;
-        private final CompletableFuture<Boolean> nextCallAdded;
         private Runnable submitCheck = () -> {};
 
         private Ticket(
-                CallTimeouts timeouts,
-                AtomicLong lastProgressNs,
-                StepQueue.Step submission,
-                StepQueue.Step result,
-                CompletableFuture<Boolean> nextCallAdded) {
-            this.nextCallAdded = nextCallAdded;
+                CallTimeouts timeouts, AtomicLong lastProgressNs, StepQueue.Step submission, StepQueue.Step result) {
             this.timeouts = timeouts;
             this.lastProgressNs = lastProgressNs;
             this.submission = submission;
@@ -149,29 +137,8 @@ public final class CallSequencer {
             return replies;
         }
 
-        public CompletableFuture<Boolean> waitForEarlierSubmissions() {
+        private CompletableFuture<Boolean> waitForEarlierSubmissions() {
             return limitWait(submission.predecessorsDone);
-        }
-
-        /**
-         * Runs a read that delays no other call. The result is empty if another call is pending or is added before the reply,
-         * and if the read fails or times out.
-         */
-        public <T> CompletableFuture<Optional<T>> tryRead(Supplier<CompletableFuture<Optional<T>>> reader) {
-            if (!hasEarlierResults() || hasLaterCall()) {
-                return CompletableFuture.completedFuture(Optional.empty());
-            }
-            CompletableFuture<Optional<T>> abandoned = nextCallAdded.thenApply(_ -> Optional.empty());
-            return timeouts.limitWait(reader.get().applyToEither(abandoned, value -> value))
-                    .exceptionally(_ -> Optional.empty());
-        }
-
-        public boolean hasLaterCall() {
-            return nextCallAdded.isDone();
-        }
-
-        public boolean hasEarlierResults() {
-            return result.predecessorsDone.isDone();
         }
 
         public CompletableFuture<Boolean> waitForEarlierResults() {

@@ -42,7 +42,9 @@ class MemoryBudgetTest {
 
     @Test
     void grantsTheAllowanceWhileEvictedConnectionsHoldTheWholeLimit() {
-        for (Allocation filler; (filler = openAllocation("filler")).tryReserve(2 * ALLOWANCE_BYTES); ) {
+        for (Allocation filler = openAllocation("filler");
+                filler.tryReserve(2 * ALLOWANCE_BYTES);
+                filler = openAllocation("filler")) {
             filler.evict("a test");
         }
 

@@ -16,8 +16,6 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,8 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A call does what it says or is an error, and the calls of one connection take effect in order. */
-@ParameterizedClass(name = "rulesVersion={0}")
-@ValueSource(ints = {3, 4, 5})
 class CallEffectTest {
     private static final String STOP = "symbol=M1&side=BUY&type=STOP&quantity=1&price=5&triggerPrice=9&clientAlgoId=";
     private static final String AMEND = "symbol=M1&side=BUY&quantity=1&price=6&origClientOrderId=";
@@ -37,12 +33,8 @@ class CallEffectTest {
     private final ScriptedOrders orders = fixture.shard.orders;
     private TestConnection connection;
 
-    @Parameter
-    int rulesVersion;
-
     @BeforeEach
     void connect() throws Exception {
-        orders.rulesVersion = rulesVersion;
         connection = fixture.connectTrader();
     }
 
@@ -64,7 +56,7 @@ class CallEffectTest {
         assertThat(connection.readStatuses(7)).containsOnly(200);
         assertThat(orders.effects)
                 .containsExactly(
-                        "amend old", "cancel old", "place new", "amend new", "place stop", "cancel stop", "cancel all");
+                        "amend old", "cancel old", "place new", "amend new", "place stop", "cancel stop", "cancel new");
     }
 
     @ParameterizedTest
@@ -188,31 +180,31 @@ class CallEffectTest {
     }
 
     @Test
-    void acceptsOnlyTheDefaultMarginSettingUnderRulesVersion4() throws IOException {
-        orders.rulesVersion = 4;
+    void refusesALeverageAboveTheFirstTier() throws IOException {
         assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=11").getCode())
                 .isEqualTo(ApiException.BAD_LEVERAGE);
-        assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=2").getCode())
-                .isEqualTo(ApiException.BAD_PARAMETER);
-        assertThat(sendCall("POST", "v1/marginType", "symbol=M1&marginType=ISOLATED")
-                        .getCode())
-                .isEqualTo(ApiException.BAD_PARAMETER);
-        assertThat(sendCall("POST", "v1/marginType", "symbol=M1&marginType=CROSSED")
-                        .getCode())
-                .isEqualTo(200);
-        assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=10")
-                        .body()
-                        .get("leverage")
-                        .asInt())
-                .isEqualTo(10);
+        assertThat(orders.effects).isEmpty();
+    }
+
+    @Test
+    void derivesATemporaryWithdrawalIdFromTheSignature() throws IOException {
+        String parameters = "coin=USDT&amount=1";
+
+        connection.call(fixture.signRequest("POST", "v1/capital/withdraw/apply", parameters)
+                .replace("/fapi/", "/sapi/"));
+
+        assertThat(orders.effects)
+                .containsExactly("withdraw tmp "
+                        + WebFixture.sign(parameters + "&timestamp=" + fixture.nowMs)
+                                .substring(0, 32));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void returnsTheOriginalAsARetryOnlyForEqualTerms(boolean hasHandoff) throws IOException {
+    void returnsTheOriginalAsARetryOnlyForEqualTerms(boolean hasRequest) throws IOException {
         assertThat(sendCall("POST", "v1/order", ORDER + "a").body().has("isRetry"))
                 .isFalse();
-        orders.rulesVersion = hasHandoff ? 5 : rulesVersion;
+        orders.getOrder(1).hasRequest = hasRequest;
 
         assertThat(sendCall("POST", "v1/order", ORDER + "a").body().toString())
                 .contains("\"orderId\":1,", "\"isRetry\":true");
@@ -245,16 +237,18 @@ class CallEffectTest {
         fixture.shard.readRefusal = refusal;
 
         assertThat(sendCall("POST", "v1/order", ORDER + "a").body().path("code").asInt(0))
-                .isEqualTo(rulesVersion < 5 ? ApiException.OUTCOME_UNKNOWN : 0);
+                .isZero();
+        orders.getOrder(1).hasRequest = false;
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN);
     }
 
     @Test
-    void recognizesTheRetryOfAKeyThatMayNotReadFromRulesVersion5() throws IOException {
+    void recognizesTheRetryOfAKeyThatMayNotRead() throws IOException {
         fixture.shard.hasReadScope = false;
         sendCall("POST", "v1/order", ORDER + "a");
 
         assertThat(sendCall("POST", "v1/order", ORDER + "a").body().path("code").asInt(0))
-                .isEqualTo(rulesVersion < 5 ? ApiException.DUPLICATE_CLIENT_ORDER_ID : 0);
+                .isZero();
     }
 
     @Test
@@ -412,10 +406,11 @@ class CallEffectTest {
     void executesCancelAllCallsWithOneSignatureAtBothEndpoints() throws Exception {
         assertThat(sendCall("DELETE", "v1/algoOpenOrders", "symbol=M1").status())
                 .isEqualTo(200);
+        orders.addOrder(1, "a", 5, 0);
 
         fixture.connectTrader().call(fixture.signRequest("DELETE", "v1/allOpenOrders", "symbol=M1"));
 
-        assertThat(orders.effects).containsExactly("cancel all");
+        assertThat(orders.effects).containsExactly("cancel a");
     }
 
     @Test
@@ -510,7 +505,7 @@ class CallEffectTest {
     void reportsTheFillsOfACancelledStopAlsoToAResentCall() throws IOException {
         orders.addOrder(1, "stop", 5, 9).filledLots = 7;
 
-        for (int attempt = 0; attempt < (rulesVersion < 4 ? 1 : 2); attempt++) {
+        for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(sendCall("DELETE", "v1/algoOrder", "symbol=M1&clientAlgoId=stop")
                             .body()
                             .findValuesAsString("executedQty"))
@@ -547,10 +542,10 @@ class CallEffectTest {
                 .isEqualTo(ApiException.OUTCOME_UNKNOWN);
     }
 
-    /** Under rules version 3 each amend needs a read first. One at a time, these would take 2 s. */
+    /**  One at a time, these would take 2 s. */
     @Test
     void submitsPipelinedBatchAmendsInOrderWithoutWaitingForResults() throws IOException {
-        int batchCount = rulesVersion < 4 ? 2 : 40;
+        int batchCount = 40;
         orders.addOrder(1, "a", 5, 0);
         String batch = URLEncoder.encode(
                 "[{\"symbol\":\"M1\",\"side\":\"BUY\",\"quantity\":1,\"price\":6,\"orderId\":1}]",
@@ -568,7 +563,6 @@ class CallEffectTest {
 
     @Test
     void omitsTheTermsThatARetryCannotRead() throws IOException {
-        orders.rulesVersion = 5;
         fixture.shard.hasReadScope = false;
         assertThat(sendCall("POST", "v1/order", ORDER + "a").body().propertyNames())
                 .contains("price", "time");

@@ -28,7 +28,6 @@ class CancelAllTest {
 
     @BeforeEach
     void connect() throws Exception {
-        orders.rulesVersion = 6;
         connection = fixture.connectTrader();
     }
 
@@ -55,7 +54,6 @@ class CancelAllTest {
         assertThat(connection.call(request).status()).isEqualTo(200);
 
         try (var other = new WebFixture()) {
-            other.shard.orders.rulesVersion = 6;
             other.shard.orders.lastOrderIdsByCallId.putAll(orders.lastOrderIdsByCallId);
             other.shard.orders.logTimeMs = fixture.nowMs + 2_000;
             other.shard.orders.addOrder(1, "later", 5, 9);
@@ -92,38 +90,6 @@ class CancelAllTest {
 
         assertThat(connection.call(request).status()).isEqualTo(200);
         assertThat(orders.effects).containsExactly("cancel a");
-    }
-
-    @Test
-    void executesAtOnceAfterAReturnToRulesVersion5() throws Exception {
-        assertThat(connection
-                        .call(fixture.signRequest("DELETE", path, "symbol=M1"))
-                        .status())
-                .isEqualTo(200);
-        orders.rulesVersion = 5;
-        orders.addOrder(1, "a", 5, 9);
-        advanceClock(1);
-
-        assertThat(connection
-                        .call(fixture.signRequest("DELETE", path, "symbol=M1"))
-                        .status())
-                .isEqualTo(200);
-        assertThat(orders.effects).singleElement().isIn("cancel all", "cancel a");
-    }
-
-    @Test
-    void answersALateResendUnderRulesVersion5ByTheOpenOrders() throws Exception {
-        orders.rulesVersion = 5;
-        String request = fixture.signRequest("DELETE", path, "symbol=M1");
-        assertThat(connection.call(request).status()).isEqualTo(200);
-        orders.effects.clear();
-        advanceClock(5_001);
-        assertThat(connection.call(request).status()).isEqualTo(200);
-
-        orders.addOrder(1, "later", 5, 9);
-
-        assertThat(connection.call(request).getCode()).isEqualTo(ApiException.BAD_TIMESTAMP);
-        assertThat(orders.effects).isEmpty();
     }
 
     /** Each cancel of all stops holds up the next for 50 ms, so the last call waits for longer than any timeout. */

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -140,17 +139,6 @@ class ClientCompatibilityTest {
 
         assertThat(response.getCode()).isEqualTo(code);
         assertThat(response.body().get("msg").asString()).startsWith(text);
-    }
-
-    /** A gateway applies an account's rate limit at each accepted login. */
-    @Test
-    @Timeout(60)
-    void repeatsALoginWhileTheKeyHasASessionUnderRulesVersion4() throws InterruptedException {
-        while (fixture.shard.connectionNumbersBySlot.isEmpty()) {
-            Thread.sleep(100);
-        }
-
-        assertThat(fixture.shard.connectionNumbersBySlot.values()).containsExactly(fixture.nowMs * 1_000);
     }
 
     private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {

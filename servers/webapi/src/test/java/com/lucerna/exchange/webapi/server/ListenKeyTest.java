@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.ApiKey;
-import com.lucerna.exchange.protocol.ListenKeyRegister;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ListenKeyEndedEncoder;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -17,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Under rules version 4, a listen key ends with {@code DELETE}, or an hour after its last renewal, at every gateway. */
+/** A listen key ends with {@code DELETE}, or an hour after its last renewal, at every gateway. */
 class ListenKeyTest {
     @AutoClose
     private final WebFixture fixture = new WebFixture();
@@ -58,7 +57,8 @@ class ListenKeyTest {
         String replacement = createListenKey();
 
         try (var other = new WebFixture()) {
-            other.shard.connectionNumbersBySlot.putAll(fixture.shard.connectionNumbersBySlot);
+            other.shard.orders.listenKeyGeneration = fixture.shard.orders.listenKeyGeneration;
+            other.shard.orders.listenKeyExpiryMs = fixture.shard.orders.listenKeyExpiryMs;
             other.connectTrader();
 
             assertThat(subscribe(other, deleted)).isEqualTo(ApiException.BAD_LISTEN_KEY);
@@ -68,21 +68,9 @@ class ListenKeyTest {
     }
 
     @Test
-    void acceptsTheKeyOfAnEarlierReleaseForAnHour() throws Exception {
-        String listenKey = WebFixture.KEY.computeListenKey(0);
-        assertThat(subscribe(fixture, listenKey)).isZero();
-
-        advanceMinutes(61);
-
-        assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
-    }
-
-    @Test
-    void keepsAStreamAcrossAnUpgradeAndThenUsesNoLogin() throws Exception {
+    void endsAStreamAtTheEventOfADeletion() throws Exception {
         String listenKey = createListenKey();
         TestConnection socket = fixture.connect().upgrade("/ws/" + listenKey);
-        fixture.shard.orders.rulesVersion = 5;
-        fixture.shard.connectionNumbersBySlot.clear();
 
         assertThat(sendCall("PUT").body().get("listenKey").asString()).isEqualTo(listenKey);
         assertThat(subscribe(fixture, listenKey)).isZero();
@@ -93,13 +81,12 @@ class ListenKeyTest {
 
         assertThat(socket.readMessage().get("e").asString()).isEqualTo("listenKeyExpired");
         assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
-        assertThat(fixture.shard.orders.effects).containsExactly("RENEW listen key");
-        assertThat(fixture.shard.connectionNumbersBySlot).doesNotContainKey(ListenKeyRegister.SLOT);
+        assertThat(fixture.shard.orders.effects).containsExactly("CREATE listen key", "RENEW listen key");
     }
 
     @Test
     void survivesADeletionWhoseClientHasClosedItsConnection() throws Exception {
-        fixture.shard.orders.rulesVersion = 5;
+
         TestConnection abandoned = fixture.connectTrader();
         fixture.runOnShard(() -> fixture.reads.deferReads(ExchangeQueryDecoder.TEMPLATE_ID));
         abandoned.sendRequests(fixture.signRequest("DELETE", "v1/listenKey", ""));
@@ -145,7 +132,7 @@ class ListenKeyTest {
 
     @Test
     void comparesTheNamedKeyWithTheExchangesStateBeforeADeletion() throws Exception {
-        fixture.shard.orders.rulesVersion = 5;
+
         String firstKey = createListenKey();
         // Another gateway has replaced the key, and this one has not received the event.
         fixture.shard.orders.listenKeyGeneration = 1;
@@ -175,6 +162,7 @@ class ListenKeyTest {
 
     private void advanceMinutes(int minutes) {
         long laterMs = fixture.nowMs + TimeUnit.MINUTES.toMillis(minutes);
+        fixture.shard.orders.logTimeMs = fixture.shard.orders.logTimeMs + laterMs - fixture.nowMs;
         fixture.nowMs = laterMs;
     }
 

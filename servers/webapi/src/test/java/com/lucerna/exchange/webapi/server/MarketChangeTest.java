@@ -4,7 +4,6 @@ import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.MarketParameters.MarginTier;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
@@ -101,7 +100,7 @@ class MarketChangeTest {
                 fixture.signRequest("DELETE", "v1/allOpenOrders", "symbol=M1"));
 
         assertThat(connection.readStatuses(2)).containsOnly(200);
-        assertThat(fixture.shard.orders.effects).containsExactly("place a", "place b", "cancel all");
+        assertThat(fixture.shard.orders.effects).containsExactly("place a", "place b", "cancel a");
     }
 
     /** Only rules before version 4 can rename a market. No call of this test reads the markets before the order. */
@@ -121,22 +120,6 @@ class MarketChangeTest {
                 .isEmpty();
         assertThat(sendCall("GET", "v1/openOrders", "symbol=M1").findValuesAsString("clientOrderId"))
                 .containsExactly("a");
-    }
-
-    /** The order arrives after the rename and before the reply to the catalog's next periodic read. */
-    @Test
-    @ExpectedFailure(bug = "new-clients-01", message = "open orders of the renamed market")
-    void placesAnOrderInTheMarketThatNowHasTheSymbolUnderRulesVersion3() throws IOException {
-        fixture.shard.orders.rulesVersion = 3;
-        fixture.runOnShard(() -> fixture.reads.deferReads(MarketsQueryDecoder.TEMPLATE_ID));
-        setMarkets(500_000, "M1OLD", "M1");
-
-        sendCall("POST", "v1/order", ORDER + "a");
-        fixture.runOnShard(fixture.reads::resumeReads);
-
-        assertThat(sendCall("GET", "v1/openOrders", "symbol=M1OLD").findValuesAsString("clientOrderId"))
-                .as("open orders of the renamed market")
-                .isEmpty();
     }
 
     @Test

@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.webapi.call.ApiException;
 import org.junit.jupiter.api.AutoClose;
@@ -24,10 +23,7 @@ class OrderTargetTest {
 
     @Test
     void checksTheMarketOfAnyOrderForAKeyThatMayNotRead() throws Exception {
-        assertCancelWithoutReadScopeChecksMarket();
-    }
 
-    private void assertCancelWithoutReadScopeChecksMarket() throws Exception {
         fixture.shard.hasReadScope = false;
         orders.addOrder(1, "elsewhere", 5, 0);
 
@@ -45,13 +41,6 @@ class OrderTargetTest {
         sendCall("DELETE", "v1/order", "symbol=M2&orderId=2");
 
         assertThat(orders.effects).as("effects on the order of another market").containsExactly("place here");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "kb07-cancel-symbol", message = "the order of another market")
-    void checksTheMarketForAKeyThatMayNotReadUnderRulesVersion3() throws Exception {
-        orders.rulesVersion = 3;
-        assertCancelWithoutReadScopeChecksMarket();
     }
 
     @ParameterizedTest
@@ -75,10 +64,8 @@ class OrderTargetTest {
                 .isEqualTo(200);
     }
 
-    @ParameterizedTest(name = "rulesVersion={0}")
-    @ValueSource(ints = {3, 4, 5})
-    void namesTheTermThatDiffers(int rulesVersion) throws Exception {
-        orders.rulesVersion = rulesVersion;
+    @Test
+    void namesTheTermThatDiffers() throws Exception {
         orders.addOrder(1, "a", 5, 0);
 
         assertThat(sendCall("PUT", "v1/order", AMEND + "M2&orderId=1").getCode())
@@ -98,10 +85,8 @@ class OrderTargetTest {
         assertThat(orders.effects).containsExactly("cancel a");
     }
 
-    @ParameterizedTest(name = "rulesVersion={0}")
-    @ValueSource(ints = {3, 4, 5})
-    void describesAnOrderThatIsNamedByItsId(int rulesVersion) throws Exception {
-        orders.rulesVersion = rulesVersion;
+    @Test
+    void describesAnOrderThatIsNamedByItsId() throws Exception {
         orders.addOrder(1, "a", 5, 0);
         orders.addOrder(1, "stop", 5, 9);
 
@@ -129,16 +114,35 @@ class OrderTargetTest {
     }
 
     @Test
-    void refusesOneCancelAfterAReturnToRulesVersion3() throws Exception {
-        sendCall("POST", "v1/order", ORDER + "a");
-        sendCall("PUT", "v1/order", AMEND + "M1&orderId=1");
-        orders.rulesVersion = 3;
+    void refusesCallsUntilTheRulesAreRaised() throws Exception {
+        orders.rulesVersion = 5;
+        connection = fixture.connect();
+        String message;
+        do {
+            TestConnection.Response response = sendCall("POST", "v1/order", ORDER + "a");
+            assertThat(response.getCode()).isEqualTo(ApiException.REFUSED);
+            message = response.body().get("msg").asString();
+        } while (message.contains("unavailable"));
+        assertThat(message).contains("rulesVersion=5", "lucerna upgrade raise-rules");
+        assertThat(orders.effects).isEmpty();
 
-        assertThat(sendCall("DELETE", "v1/order", "symbol=M1&orderId=1").getCode())
-                .isEqualTo(ApiException.REFUSED);
-        assertThat(sendCall("DELETE", "v1/order", "symbol=M1&orderId=1").status())
-                .isEqualTo(200);
-        assertThat(orders.effects).containsExactly("place a", "amend a", "cancel a");
+        orders.rulesVersion = 6;
+
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").status()).isEqualTo(200);
+    }
+
+    @Test
+    void cancelsAnOrderOnceThatABatchNamesThreeTimes() throws Exception {
+        orders.addOrder(1, "a", 5, 0);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            JsonNode rows = sendCall("DELETE", "v1/batchOrders", "symbol=M1&orderIdList=[1,1,%221%22]")
+                    .body();
+
+            assertThat(rows.valueStream().map(row -> row.path("code").asInt(0)))
+                    .containsExactly(0, ApiException.UNKNOWN_ORDER, ApiException.UNKNOWN_ORDER);
+        }
+        assertThat(orders.effects).containsExactly("cancel a");
     }
 
     /** Connects at the first call, so that a test can set the rules version and the scopes before the login. */

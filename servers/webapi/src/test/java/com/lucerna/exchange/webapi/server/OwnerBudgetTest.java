@@ -72,7 +72,6 @@ class OwnerBudgetTest {
     @Test
     @Timeout(120)
     void anOwnerWhoseInputPausesLogsInAgainForItsRateLimit() throws Exception {
-        fixture.shard.orders.rulesVersion = 5;
         logIn(connection, 200);
         int callCount = 20;
         String requests = fixture.signRequest(
@@ -82,13 +81,13 @@ class OwnerBudgetTest {
                         "padding=" + "a".repeat(50_000))
                 .repeat(callCount);
 
-        while (fixture.shard.connectionNumbersBySlot.isEmpty()
-                && !Thread.currentThread().isInterrupted()) {
+        while (fixture.shard.loginCount.get() == 1 && !Thread.currentThread().isInterrupted()) {
             connection.sendRequests(requests);
             connection.readStatuses(callCount);
         }
 
-        assertThat(fixture.shard.connectionNumbersBySlot).hasSize(1);
+        assertThat(fixture.shard.loginCount).hasValue(2);
+        assertThat(fixture.sessionCount).hasValue(1);
     }
 
     @Test
@@ -183,8 +182,6 @@ class OwnerBudgetTest {
     }
 
     private TestConnection openStream(int keyId) throws Exception {
-        // The scripted shard has one register for the listen keys of all API keys.
-        fixture.shard.connectionNumbersBySlot.clear();
         TestConnection socket = fixture.connect().upgrade("/ws");
         socket.sendMessages("{\"id\":1,\"method\":\"SUBSCRIBE\",\"params\":[\"" + createListenKey(keyId) + "\"]}");
         assertThat(socket.readMessage().has("error")).isFalse();

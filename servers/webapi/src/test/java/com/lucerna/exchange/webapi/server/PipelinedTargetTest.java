@@ -47,14 +47,6 @@ class PipelinedTargetTest {
     }
 
     @Test
-    void refusesNoCallAfterPipelinedAmendsUnderRulesVersion3() throws IOException {
-        fixture.shard.orders.rulesVersion = 3;
-        connection.call(fixture.signRequest("PUT", "v1/order", AMEND + "first"));
-
-        assertNoCallIsRefused(this::signOrderAndAmend);
-    }
-
-    @Test
     void refusesNoCallAfterPipelinedAlgoCancels() throws IOException {
         assertNoCallIsRefused(clientOrderId -> Stream.of(
                 fixture.signRequest("POST", "v1/algoOrder", STOP + clientOrderId),

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.ListenKeyAction;
 import com.lucerna.exchange.protocol.sbe.MassCancelOnceDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -23,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.StopsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
@@ -49,7 +51,9 @@ final class ScriptedOrders {
         long createTimeMs;
         long updateTimeMs;
         OrderStatus status;
-        int rulesVersion;
+
+        /** Whether the engine still has the request, and so compares a duplicate with it. */
+        boolean hasRequest = true;
     }
 
     /** Each command that took effect, as its verb and the order's client order id. */
@@ -65,8 +69,9 @@ final class ScriptedOrders {
 
     volatile long logTimeMs;
     volatile boolean rejectsAmendOfStop;
-    volatile int rulesVersion = 4;
+    volatile int rulesVersion = 6;
     volatile int listenKeyGeneration;
+    volatile long listenKeyExpiryMs = Limits.LISTEN_KEY_LIFETIME_MS;
     volatile boolean hasTradeScope = true;
     volatile Runnable queryListener = () -> {};
 
@@ -81,7 +86,6 @@ final class ScriptedOrders {
         order.priceTicks = priceTicks;
         order.triggerPriceTicks = triggerPriceTicks;
         order.status = triggerPriceTicks == 0 ? OrderStatus.OPEN : OrderStatus.UNTRIGGERED;
-        order.rulesVersion = rulesVersion;
         orders.add(order);
         return order;
     }
@@ -98,11 +102,9 @@ final class ScriptedOrders {
             return;
         }
         switch (Messages.getTemplateId(frame, offset)) {
-            case UpdateListenKeyDecoder.TEMPLATE_ID -> {
-                effects.add(
-                        wrapDecoder(new UpdateListenKeyDecoder(), frame, offset).action() + " listen key");
-                result.orderId(listenKeyGeneration).value(Limits.LISTEN_KEY_LIFETIME_MS);
-            }
+            case UpdateListenKeyDecoder.TEMPLATE_ID ->
+                updateListenKey(
+                        wrapDecoder(new UpdateListenKeyDecoder(), frame, offset).action(), result);
             case PlaceOrderDecoder.TEMPLATE_ID -> {
                 var place = wrapDecoder(new PlaceOrderDecoder(), frame, offset);
                 placeOrder(place.marketId(), place.clientOrderId(), place.priceTicks(), 0, result);
@@ -140,23 +142,15 @@ final class ScriptedOrders {
                 }
             }
             case OwnerRequestDecoder.TEMPLATE_ID -> {
-                if (rulesVersion < 6
-                        && wrapDecoder(new OwnerRequestDecoder(), frame, offset).clientTransferIdLength() > 0) {
-                    result.code(ResultCode.MALFORMED);
-                } else {
-                    ownerNonces.add(wrapDecoder(new OwnerRequestDecoder(), frame, offset)
-                            .nonce());
-                    result.value(CREATED_KEY_ID);
-                }
+                ownerNonces.add(
+                        wrapDecoder(new OwnerRequestDecoder(), frame, offset).nonce());
+                result.value(CREATED_KEY_ID);
             }
             case WithdrawOnceDecoder.TEMPLATE_ID -> {
                 String clientId =
                         wrapDecoder(new WithdrawOnceDecoder(), frame, offset).clientTransferId();
-                if (rulesVersion < 6 && clientId.contains(" ")) {
-                    result.code(ResultCode.INVALID_PARAMETER);
-                } else {
-                    effects.add("withdraw " + clientId);
-                }
+
+                effects.add("withdraw " + clientId);
             }
             case MassCancelOnceDecoder.TEMPLATE_ID ->
                 cancelOnce(wrapDecoder(new MassCancelOnceDecoder(), frame, offset), result);
@@ -164,11 +158,24 @@ final class ScriptedOrders {
         }
     }
 
-    private void cancelOnce(MassCancelOnceDecoder command, ResultEncoder result) {
-        if (rulesVersion < 6) {
-            result.code(ResultCode.MALFORMED);
-            return;
+    private void updateListenKey(ListenKeyAction action, ResultEncoder result) {
+        effects.add(action + " listen key");
+        boolean isValid = logTimeMs < listenKeyExpiryMs;
+        if (action == ListenKeyAction.DELETE
+                ? isValid
+                : action == ListenKeyAction.CREATE && !isValid && listenKeyExpiryMs != 0) {
+            int nextGeneration = listenKeyGeneration + 1;
+            listenKeyGeneration = nextGeneration;
+            listenKeyExpiryMs = 0;
         }
+        if (action == ListenKeyAction.CREATE || (action == ListenKeyAction.RENEW && isValid)) {
+            listenKeyExpiryMs = logTimeMs + Limits.LISTEN_KEY_LIFETIME_MS;
+        }
+        result.orderId(listenKeyGeneration).value(Math.max(0, listenKeyExpiryMs - logTimeMs));
+    }
+
+    private void cancelOnce(MassCancelOnceDecoder command, ResultEncoder result) {
+
         List<Order> open = orders.stream()
                 .filter(order -> order.status != OrderStatus.CANCELLED && order.marketId == command.marketId())
                 .toList();
@@ -188,8 +195,7 @@ final class ScriptedOrders {
         boolean isMismatch = findOrder(orderId, clientOrderId)
                 .filter(order -> order.status != OrderStatus.CANCELLED && !isMatch.test(order))
                 .isPresent();
-        ResultCode code =
-                rulesVersion < 4 ? ResultCode.MALFORMED : isMismatch ? ResultCode.INVALID_PARAMETER : ResultCode.OK;
+        ResultCode code = isMismatch ? ResultCode.INVALID_PARAMETER : ResultCode.OK;
         result.code(code);
         return code == ResultCode.OK;
     }
@@ -201,7 +207,7 @@ final class ScriptedOrders {
             boolean isEqual = known.get().marketId == marketId
                     && known.get().priceTicks == priceTicks
                     && known.get().triggerPriceTicks == triggerPriceTicks;
-            result.isRetry(known.get().rulesVersion < 5 ? Flag.NULL_VAL : isEqual ? Flag.YES : Flag.NO);
+            result.isRetry(!known.get().hasRequest ? Flag.NULL_VAL : isEqual ? Flag.YES : Flag.NO);
             describeOrder(known.get(), result.code(ResultCode.DUPLICATE_CLIENT_ORDER_ID));
         } else {
             effects.add("place " + clientOrderId);
@@ -223,6 +229,10 @@ final class ScriptedOrders {
         effects.add(verb + " " + open.get().clientOrderId);
         open.get().status = status;
         describeOrder(open.get(), result);
+    }
+
+    Order getOrder(long orderId) {
+        return findOrder(orderId, "").orElseThrow();
     }
 
     private static void describeOrder(Order order, ResultEncoder result) {
@@ -248,8 +258,12 @@ final class ScriptedOrders {
             selected =
                     findOrder(query.orderId(), query.clientOrderId()).stream().toList();
         } else {
-            int marketId = wrapDecoder(new OrdersQueryDecoder(), frame, offset).marketId();
+            boolean selectsStops = Messages.getTemplateId(frame, offset) == StopsQueryDecoder.TEMPLATE_ID;
+            int marketId = selectsStops
+                    ? wrapDecoder(new StopsQueryDecoder(), frame, offset).marketId()
+                    : wrapDecoder(new OrdersQueryDecoder(), frame, offset).marketId();
             selected = selected.stream()
+                    .filter(order -> !selectsStops || order.triggerPriceTicks != 0)
                     .filter(order -> marketId == 0 || order.marketId == marketId)
                     .toList();
         }

@@ -30,6 +30,8 @@ import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownEncoder;
+import com.lucerna.exchange.protocol.sbe.OwnerQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OwnerReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
@@ -77,8 +79,8 @@ final class ScriptedShard implements LinkListener {
     /** The feeds whose next subscription is rejected. */
     final Set<FeedKind> rejectedFeeds = ConcurrentHashMap.newKeySet();
 
-    /** The connection number of the last accepted login of each slot but 0. */
-    final Map<Integer, Long> connectionNumbersBySlot = new ConcurrentHashMap<>();
+    /** The logins of API keys. */
+    final AtomicInteger loginCount = new AtomicInteger();
 
     final Set<Integer> revokedKeyIds = ConcurrentHashMap.newKeySet();
     final ScriptedOrders orders = new ScriptedOrders();
@@ -265,17 +267,15 @@ final class ScriptedShard implements LinkListener {
     }
 
     private void handleLogin(Link link, LoginDecoder login) {
-        long lastNumber = connectionNumbersBySlot.getOrDefault(login.slot(), 0L);
-        boolean isStale = login.connectionNumber() <= lastNumber;
-        if (login.slot() != 0 && login.keyId() != Limits.OBSERVER_KEY_ID && !isStale) {
-            connectionNumbersBySlot.put(login.slot(), login.connectionNumber());
+        if (login.keyId() != Limits.OBSERVER_KEY_ID) {
+            loginCount.incrementAndGet();
         }
         LoginReplyEncoder reply = writer.begin(new LoginReplyEncoder())
-                .status(isStale ? LoginStatus.STALE_CONNECTION : LoginStatus.ACCEPTED)
+                .status(LoginStatus.ACCEPTED)
                 .accountId(accountIdFunction.applyAsInt(login.keyId()))
                 .ownerId(accountIdFunction.applyAsInt(login.keyId()))
                 .windowSize(16_384)
-                .connectionNumber(Math.max(lastNumber, login.connectionNumber()))
+                .connectionNumber(login.connectionNumber())
                 .lastSequence(0)
                 .timeMs(0);
         if (revokedKeyIds.contains(login.keyId())) {
@@ -360,7 +360,8 @@ final class ScriptedShard implements LinkListener {
 
     private MessageEncoderFlyweight answerQuery(DirectBuffer frame, int offset) {
         int templateId = Messages.getTemplateId(frame, offset);
-        if (!hasReadScope && templateId <= OrderQueryDecoder.TEMPLATE_ID) {
+        if (!hasReadScope
+                && (templateId <= OrderQueryDecoder.TEMPLATE_ID || templateId == StopsQueryDecoder.TEMPLATE_ID)) {
             return replyWriter.begin(new QueryErrorEncoder()).code(ResultCode.NOT_PERMITTED);
         }
         return switch (templateId) {
@@ -369,11 +370,17 @@ final class ScriptedShard implements LinkListener {
                 encodeDepth(
                         replyWriter,
                         wrapDecoder(new DepthQueryDecoder(), frame, offset).marketId());
-            case OrderQueryDecoder.TEMPLATE_ID, OrdersQueryDecoder.TEMPLATE_ID ->
+            case OrderQueryDecoder.TEMPLATE_ID, OrdersQueryDecoder.TEMPLATE_ID, StopsQueryDecoder.TEMPLATE_ID ->
                 orders.answerQuery(frame, offset, replyWriter);
-            // As under rules version 4.
-            case StopsQueryDecoder.TEMPLATE_ID ->
-                replyWriter.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED);
+            case OwnerQueryDecoder.TEMPLATE_ID -> {
+                OwnerReplyEncoder owner =
+                        replyWriter.begin(new OwnerReplyEncoder()).ownerId(2).feeTier(0);
+                owner.feeTiersCount(0);
+                owner.subAccountsCount(0);
+                owner.keysCount(0);
+                owner.controlsCount(0);
+                yield owner;
+            }
             case AccountQueryDecoder.TEMPLATE_ID -> {
                 AccountReplyEncoder account =
                         replyWriter.begin(new AccountReplyEncoder()).sequence(sequence);

@@ -28,7 +28,7 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
-import com.lucerna.exchange.webapi.session.RulesTracker;
+import com.lucerna.exchange.webapi.session.RulesCheck;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -108,10 +108,10 @@ final class WebFixture implements AutoCloseable {
                 loops.next(),
                 network::createClientNetwork,
                 (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
-        var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, (group, clientNetwork) -> {
+        var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, (group, _) -> {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
             var catalog = new MarketCatalog(observer);
-            var rules = new RulesTracker(observer);
+            var rules = new RulesCheck(observer);
             var feedGroups = new FeedGroups();
             return new AccountSessions(
                     catalog,
@@ -119,7 +119,6 @@ final class WebFixture implements AutoCloseable {
                         sessionCount.incrementAndGet();
                         return new WebAccount(
                                 group,
-                                clientNetwork,
                                 SessionOptions.createDefault(List.of(address), key),
                                 new UserStream(catalog, "USDT", clock),
                                 feedGroups,

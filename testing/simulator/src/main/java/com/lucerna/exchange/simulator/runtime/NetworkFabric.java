@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,6 @@ public final class NetworkFabric {
     private final Set<Port> closedPorts = new HashSet<>();
     private final List<FrameObserver> observers = new ArrayList<>();
     private long latencyNs = 50_000;
-    private Consumer<byte[]> frameEditor = _ -> {};
 
     private final Set<Integer> droppedHeaders = new HashSet<>();
 
@@ -67,15 +65,6 @@ public final class NetworkFabric {
         return !droppedHeaders.isEmpty()
                 && length >= Integer.BYTES
                 && droppedHeaders.contains(buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN));
-    }
-
-    /** Lets {@code editor} change each frame in transit, for example to clear a field that an earlier release ignores. */
-    public void setFrameEditor(Consumer<byte[]> editor) {
-        frameEditor = editor;
-    }
-
-    void editFrame(byte[] frame) {
-        frameEditor.accept(frame);
     }
 
     public void addObserver(FrameObserver observer) {

@@ -136,7 +136,6 @@ final class SimulatedLink implements Link {
         if (isOpen() && !fabric.isDropped(buffer, offset, length)) {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
-            fabric.editFrame(frame);
             unflushed.add(frame);
             unflushedBytes += length;
             sentBytes += length;

@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
-import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
-import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Server;
@@ -18,9 +16,7 @@ import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,30 +102,8 @@ class DistantSitesTest {
 
     @Test
     void greenRecoversWhileASiteIsLost() {
-        assertGreenRecoversWithoutASite(_ -> {});
-    }
 
-    /** A gateway of an earlier release does not read {@code WitnessRequest.sourceGeneration}. */
-    @Test
-    @ExpectedFailure(bug = "r6-record-lead-03-no-upgrade-while-a-site-is-lost", message = "recovery of green")
-    void greenRecoversWhileASiteIsLostWithGatewaysOfAnEarlierRelease() {
-        assertGreenRecoversWithoutASite(frame -> {
-            var buffer = new UnsafeBuffer(frame);
-            var header = new MessageHeaderDecoder().wrap(buffer, 0);
-            if (header.schemaId() == WitnessRequestEncoder.SCHEMA_ID
-                    && header.templateId() == WitnessRequestEncoder.TEMPLATE_ID) {
-                new WitnessRequestEncoder().wrap(buffer, header.encodedLength()).sourceGeneration(0);
-            }
-        });
-    }
-
-    private static void assertGreenRecoversWithoutASite(Consumer<byte[]> frameEditor) {
         assertPassesUntraced(SHAPE, simulation -> {
-            simulation.environment.fabric().setFrameEditor(frame -> {
-                if (frame.length >= MessageHeaderDecoder.ENCODED_LENGTH) {
-                    frameEditor.accept(frame);
-                }
-            });
             simulation.waitUntilHealthy();
             Runnable restoreSite = new Sites(simulation).cutPower(2);
             simulation.runForMs(Sites.EXCLUSION_DELAY_MS);

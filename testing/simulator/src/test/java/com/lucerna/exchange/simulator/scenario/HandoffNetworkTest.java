@@ -7,9 +7,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
-import com.lucerna.exchange.expectation.ExpectedFailure;
-import com.lucerna.exchange.protocol.MessageWriter;
-import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,23 +57,6 @@ class HandoffNetworkTest {
             restart.run();
             upgrade.finish(true);
         });
-    }
-
-    /** A released blue differs in this case only in that it sends no {@code CommitProof}. */
-    @Test
-    @ExpectedFailure(bug = "kb14-cut-in-upgrade-from-a-release", message = "the longest gap in acknowledgments")
-    void tradingContinuesAcrossACutFromABlueOfAnEarlierRelease() {
-        var gapMs = new AtomicLong();
-        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
-            simulation.environment.fabric().dropFrames(MessageWriter.getHeader(CommitProofDecoder.TEMPLATE_ID));
-            Upgrade upgrade = runToCommit(simulation);
-            Runnable heal = simulation.injector.partitionHosts(upgrade.blue.listHosts(), upgrade.green.listHosts());
-            simulation.runForMs(1_500);
-            gapMs.set(simulation.environment.checks().gaps.getMaxGapMs());
-            heal.run();
-            upgrade.finish(upgrade.waitForOutcome());
-        });
-        assertThat(gapMs.get()).as("the longest gap in acknowledgments").isLessThanOrEqualTo(1_000);
     }
 
     @Test

@@ -194,7 +194,7 @@ class WitnessSetTest {
         });
     }
 
-    /** Gateways of earlier releases ignore the notice. */
+    /** No gateway gets the notice. */
     @Test
     void gatewayServesAgainIfTheOthersStoreNoRecord() {
         Scripts.assertPassesUntraced(createShape(3), RulesVersion.V4, simulation -> {

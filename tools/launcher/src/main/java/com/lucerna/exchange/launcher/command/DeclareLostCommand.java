@@ -174,9 +174,8 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
     /** The registry waits for an operator while the running majority lacks receipts, as after a restore. */
     private void declareLostToRegistry(Deployment deployment) {
         if (!listOperatorsAwaitedByRegistry(deployment).contains(serverName)) {
-            throw new UserInputException(
-                    "no running operator waits for server=" + serverName
-                            + ", nor does a running registry; 'lucerna cluster status' names the servers that they wait for. For operators of an earlier release, use that release's command");
+            throw new UserInputException("no running operator waits for server=" + serverName
+                    + ", nor does a running registry; 'lucerna cluster status' names the servers that they wait for");
         }
         if (!isLossAccepted) {
             throw new UserInputException("if the registry's disks were put back to an earlier state, only " + serverName

@@ -172,7 +172,7 @@ final class RemoveArchiveCommand implements Runnable {
                 throw new UserInputException(
                         "no other running archive has all that " + archive.getName()
                                 + (own == null ? ", which does not answer, may have" : " has")
-                                + "; wait until one has copied it and the operators confirm that, upgrade an archive of an earlier release, whose reports lack a certificate, or repeat with --accept-loss to give that up");
+                                + "; wait until one has copied it and the operators confirm that,  or repeat with --accept-loss to give that up");
             }
         }
     }
@@ -195,7 +195,7 @@ final class RemoveArchiveCommand implements Runnable {
                         .containsAll(other.path("holes").valueStream().toList());
     }
 
-    /** Uses the expiry time of {@code own}, because {@code other} may have a shorter retention. Earlier releases report neither time. */
+    /** Uses the expiry time of {@code own}, because {@code other} may have a shorter retention.  */
     private static boolean coversRetention(JsonNode other, JsonNode own) {
         long replayStartTimeMs = other.path("replayStartTimeMs").asLong(0);
         return replayStartTimeMs > 0

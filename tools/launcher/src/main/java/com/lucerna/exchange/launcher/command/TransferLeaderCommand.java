@@ -56,7 +56,7 @@ final class TransferLeaderCommand implements Runnable {
                 throw new UserInputException("operator=" + operatorName + " did not become the leader within "
                         + TIMEOUT.toSeconds()
                         + " s: it lags, is short of log space, reaches fewer servers or is much slower"
-                        + " than the leader, or runs an earlier release; see 'lucerna cluster status'");
+                        + " than the leader; see 'lucerna cluster status'");
             }
         }
         System.out.println(operatorName + " leads.");

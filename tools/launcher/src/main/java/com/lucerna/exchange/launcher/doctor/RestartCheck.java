@@ -9,6 +9,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.protocol.MessageVersions;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
@@ -36,7 +37,7 @@ record RestartCheck(Deployment deployment) {
         }
         Boolean hasMajority = report.service() == null ? null : report.service().hasMajorityOfPeers();
         if (hasMajority == null) {
-            throw new Check.WarningException("it runs an earlier release, which does not report on its peers");
+            throw new Check.WarningException("it" + MessageVersions.OLD_RELEASE_REFUSAL);
         }
         if (!hasMajority) {
             throw new UserInputException(

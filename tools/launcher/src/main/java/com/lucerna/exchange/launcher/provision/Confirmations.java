@@ -64,7 +64,7 @@ record Confirmations(LocalCluster cluster, StatusClient statusClient, Duration t
         List<String> silentNames = listLaggingNames(nodes, 0);
         if (!silentNames.isEmpty()) {
             throw new UserInputException(
-                    "nothing was changed, because these servers must confirm the change, but do not answer with their certificates, or run an earlier release: "
+                    "nothing was changed, because these servers must confirm the change, but do not answer with their certificates: "
                             + String.join(", ", silentNames)
                             + ". Start them, finish the upgrade, such as with 'lucerna cluster restart-gateways', or include them in one 'lucerna cluster move-node'");
         }

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -48,10 +47,7 @@ final class PublicFiles {
                 try (Stream<Path> children = Files.list(directory.resolve(prefix))) {
                     children.map(file -> prefix + file.getFileName())
                             .filter(PATH.asMatchPredicate())
-                            .forEach(path -> files.put(
-                                    path,
-                                    PemCertificate.readText(
-                                            resolveFile(directory, path, PinnedKeys::selectFileToRead))));
+                            .forEach(path -> files.put(path, PemCertificate.readText(resolveFile(directory, path))));
                 } catch (IOException e) {
                     throw new UserInputException("cannot list " + directory.resolve(prefix) + ": " + e, e);
                 }
@@ -68,15 +64,13 @@ final class PublicFiles {
                 .filter(file -> !file.getValue().equals(existing.get(file.getKey())))
                 .sorted(Comparator.comparing(file -> !file.getKey().startsWith(PinnedKeys.DIRECTORY_NAME)))
                 .forEachOrdered(file -> DurableFiles.replaceFile(
-                        resolveFile(directory, file.getKey(), PinnedKeys::selectFileToWrite),
-                        file.getValue(),
-                        DurableFiles.Access.PUBLIC));
+                        resolveFile(directory, file.getKey()), file.getValue(), DurableFiles.Access.PUBLIC));
     }
 
-    private static Path resolveFile(Path directory, String path, BiFunction<PinnedKeys, String, Path> pinResolver) {
+    private static Path resolveFile(Path directory, String path) {
         String prefix = PinnedKeys.DIRECTORY_NAME + "/";
         return path.startsWith(prefix)
-                ? pinResolver.apply(new PinnedKeys(directory.resolve(prefix)), path.substring(prefix.length()))
+                ? new PinnedKeys(directory.resolve(prefix)).selectFile(path.substring(prefix.length()))
                 : directory.resolve(path);
     }
 

@@ -756,21 +756,18 @@ class BundleTest {
                 new LocalCluster(loadHost("administrator"), true), Map.of(Node.ofGateway(0), host), provisioner);
     }
 
-    /** A registry of b9a7f895 on this host reads the file pinned-keys/registry-0-1 at each handshake with its mirror. */
+    /** An upgrade from release b9a7f895 has left the mirror's pin, and the replica's beside it. */
     @Test
-    void bundleWithReplicasKeepsThePinOfTheEarlierMirror() throws IOException {
+    void bundleUpdatesTheSeparatePinOfTheSecondReplica() throws IOException {
         String fingerprint = installBundle("gateway-0");
         Path host = directory.resolve("gateway-0");
-        Path mirrorPin = Files.writeString(host.resolve("pinned-keys/registry-0-1"), "the mirror's key");
-        Path mirrorConfig = Files.createFile(host.resolve("registry-mirror.toml"));
+        Files.writeString(host.resolve("pinned-keys/registry-0-1"), "the mirror's key");
+        Files.writeString(host.resolve("pinned-keys/registry-0-1.replica"), "a replaced key");
 
         new BundleInstaller(host, readBundle("gateway-0")).installServer(fingerprint);
 
-        assertThat(mirrorPin).hasContent("the mirror's key");
-        Files.delete(mirrorConfig);
         assertThat(PinnedKeys.fromDeployment(loadHost("gateway-0")).findKey("registry-0-1"))
                 .isEqualTo(PinnedKeys.fromDeployment(administrator).findKey("registry-0-1"));
-        assertThat(installBundle("gateway-0")).isEqualTo(fingerprint);
     }
 
     private static void copyDirectory(Path source, Path target) throws IOException {

@@ -3,7 +3,6 @@ package com.lucerna.exchange.operator.snapshot.registry;
 import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.replication.snapshot.SnapshotManifest;
 import com.lucerna.exchange.settlement.BalancePart;
-import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import org.slf4j.Logger;
@@ -49,10 +48,8 @@ final class BalanceUpload {
             hasAdvanced = isSending;
             nextPageIndex = progress.nextPageIndex();
         } catch (RegistryRefusalException e) {
-            // A registry of an earlier release has no such call.
-            if (e.getCode() != RefusalCode.NOT_FOUND) {
-                LOGGER.warn("the registry serves no balance proofs for epoch={}: {}", epoch, e.getMessage());
-            }
+
+            LOGGER.warn("the registry serves no balance proofs for epoch={}: {}", epoch, e.getMessage());
             nextPageIndex = Integer.MAX_VALUE;
         }
     }

@@ -63,7 +63,7 @@ public final class KeyChangePublisher implements KeyListener {
         }
     }
 
-    /** Returns whether the registry has taken the changes so far. One of an earlier release refuses them until its upgrade. */
+    /** Returns whether the registry has taken the changes so far.  */
     public boolean publishChanges() {
         for (Integer keyId; (keyId = newKeyIds.poll()) != null; ) {
             allRevokedKeyIds.set(keyId);
@@ -81,7 +81,7 @@ public final class KeyChangePublisher implements KeyListener {
                 registry.postKeyChanges(new KeyChanges(maxIssuedKeyId.get(), page));
                 page.forEach(unpublishedKeyIds::clear);
             } while (!unpublishedKeyIds.isEmpty());
-            // A request of its own has the form that a registry of an earlier release accepts.
+            // A request names one issued id, and the registry tells its range from its value.
             if (maxEngineKeyId.get() > 0) {
                 registry.postKeyChanges(new KeyChanges(maxEngineKeyId.get(), List.of()));
             }

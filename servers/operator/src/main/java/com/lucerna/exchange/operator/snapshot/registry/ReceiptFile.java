@@ -2,10 +2,8 @@ package com.lucerna.exchange.operator.snapshot.registry;
 
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.settlement.JournalReceipt;
-import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
-import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,7 +63,7 @@ public final class ReceiptFile {
                 lossListener.run();
             }
             boolean isNewReceipt = !receipt.equals(earlier);
-            if (copyEntries(receipt, isNewReceipt) && isNewReceipt) {
+            if (receipt.entryCount() > 0 && journal.fetchEntries(receipt, isNewReceipt) && isNewReceipt) {
                 saveReceipt(receipt);
             }
             isWriteFailing = false;
@@ -98,19 +96,6 @@ public final class ReceiptFile {
         }
     }
 
-    /** Returns whether {@code receipt} may be presented. */
-    private boolean copyEntries(JournalReceipt receipt, boolean isNewReceipt) throws IOException {
-        try {
-            return receipt.entryCount() > 0 && journal.fetchEntries(receipt, isNewReceipt);
-        } catch (RegistryRefusalException e) {
-            if (e.getCode() != RefusalCode.NOT_FOUND) {
-                throw e;
-            }
-            // The registries of earlier releases serve no entries.
-            return true;
-        }
-    }
-
     private void returnEntries() {
         try {
             journal.returnEntries();
@@ -124,12 +109,7 @@ public final class ReceiptFile {
             JournalReceipt current = registry.renewReceipt(earlier);
             failureCount = 0;
             return current;
-        } catch (RegistryRefusalException e) {
-            if (e.getCode() != RefusalCode.NOT_FOUND) {
-                throw e;
-            }
-            // The registry of release 0.1.0 issues no receipts.
-            return earlier;
+
         } catch (RegistryUnavailableException e) {
             if (!e.hasLostEntries()) {
                 failureCount = 0;

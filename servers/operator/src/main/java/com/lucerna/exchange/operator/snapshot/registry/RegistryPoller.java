@@ -129,10 +129,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
                 .map(deposit -> new RegistryFeed.Deposit(
                         deposit.number(), deposit.accountId(), deposit.amount(), deposit.ownerKey(), deposit.request()))
                 .toList();
-        if (!page.isEmpty()) {
-            // A registry of an earlier release also lists the deposits that no receipt covers.
-            renewReceipt();
-        }
+
         deposits = page;
         nextPageCursor = deposits.size() == pageLength ? cursor + pageLength : Long.MAX_VALUE;
         nextDepositPollNs = clock.nanoTime() + DEPOSIT_INTERVAL_NS;
@@ -151,7 +148,8 @@ public final class RegistryPoller implements Agent, RegistryFeed {
         renewReceipt();
         ClusterHistory clusters = registry.getClusters();
         if (clusters.findPending().isPresent()) {
-            // The same holds for an announcement. Trading pauses until receipts cover the handoff's checkpoint.
+            // This operator's own receipt covers the announcement first. Trading pauses until receipts cover the
+            // handoff's checkpoint.
             renewReceipt();
             remainingRenewalCount = EXTRA_RENEWAL_COUNT;
         }
