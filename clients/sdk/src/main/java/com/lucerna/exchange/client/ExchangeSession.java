@@ -65,6 +65,12 @@ public final class ExchangeSession {
     private final AnswerReporter answers;
     private final ExchangeClock clock;
 
+    /** The index among the group's sessions. */
+    int groupIndex;
+
+    /** Whether the group skips {@link #runTimers} until the next heartbeat. Whatever can start a timeout must end that. */
+    private boolean areTimersSuspended;
+
     private long lastReadId;
     private boolean hasLoggedIn;
     private boolean isClosed;
@@ -100,11 +106,13 @@ public final class ExchangeSession {
     /** Goes online at the next gateway, or moves there if it is online. */
     public void connect() {
         if (!isClosed) {
+            resumeTimers();
             connector.preferNextGateway();
         }
     }
 
     void preferGateway(int gatewayIndex) {
+        resumeTimers();
         connector.preferGateway(gatewayIndex);
     }
 
@@ -226,6 +234,7 @@ public final class ExchangeSession {
 
     /** Goes offline until {@link #connect()}, without cancel-on-disconnect if the group runs until {@link SessionGroup#getLogoutCompletion()}. Unanswered requests are kept. */
     public void logOut() {
+        resumeTimers();
         flush();
         streams.suspendStreams();
         connector.logOut();
@@ -236,6 +245,7 @@ public final class ExchangeSession {
      * This is how a test stages a lost or a silent connection.
      */
     public @Nullable Link detachLink() {
+        resumeTimers();
         streams.suspendStreams();
         return connector.detachLink();
     }
@@ -301,6 +311,7 @@ public final class ExchangeSession {
     }
 
     void scheduleFlush() {
+        resumeTimers();
         if (!isAwaitingReply()) {
             silenceStartMs = group.getNowMs();
         }
@@ -324,6 +335,7 @@ public final class ExchangeSession {
     }
 
     void runTimers() {
+        resumeTimers();
         long nowMs = group.getNowMs();
         connector.runTimers(nowMs);
         Link link = connector.getLink();
@@ -348,8 +360,23 @@ public final class ExchangeSession {
             superviseGateway(link, nowMs);
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
+            } else if (!isAwaitingReply() && connector.isSettled() && !monitor.isWaiting()) {
+                areTimersSuspended = true;
+                group.setTimerDueTime(this, monitor.getNextHeartbeatMs(isWatched()));
             }
         }
+    }
+
+    private void resumeTimers() {
+        if (areTimersSuspended) {
+            areTimersSuspended = false;
+            group.setTimerDueTime(this, SessionGroup.ALWAYS_DUE);
+        }
+    }
+
+    /** Returns whether the gateway's silence must be noticed within seconds. */
+    private boolean isWatched() {
+        return !streams.subscriptions.isEmpty() || options.cancelOnDisconnect();
     }
 
     /**
@@ -373,7 +400,7 @@ public final class ExchangeSession {
     /** The link stays in use until another gateway accepts the login, so a gateway that is only slow causes no disconnect. */
     private void superviseGateway(Link link, long nowMs) {
         boolean hasSubscriptions = !streams.subscriptions.isEmpty();
-        if (monitor.isHeartbeatDue(hasSubscriptions || options.cancelOnDisconnect())
+        if (nowMs >= monitor.getNextHeartbeatMs(isWatched())
                 || (isAwaitingReply() && monitor.isReplyLate(silenceStartMs))) {
             monitor.sendHeartbeat(link, group.readClockMs());
             scheduleFlush();
@@ -509,16 +536,19 @@ public final class ExchangeSession {
 
         @Override
         public void handleFrame(DirectBuffer buffer, int offset, int length) {
+            resumeTimers();
             ExchangeSession.this.handleFrame(buffer, offset, length);
         }
 
         @Override
         public void handleDisconnect(String reason) {
+            resumeTimers();
             listener.onDisconnect(reason);
         }
 
         @Override
         public void reportCutOff() {
+            resumeTimers();
             listener.onCutOff();
         }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.NanoClock;
@@ -25,12 +26,19 @@ public final class SessionGroup implements Agent {
 
     private static final long NO_SUBMIT_TIME = Long.MIN_VALUE;
 
+    /** The due time of a session whose timers run in every period. */
+    static final long ALWAYS_DUE = -Long.MAX_VALUE;
+
     final ConnectionContext context;
     final EventBacklogs eventBacklogs = new EventBacklogs(this);
     private final Network network;
 
     private final NanoClock nanoClock;
     private final List<ExchangeSession> sessions = new ArrayList<>();
+
+    /** For each of {@link #sessions}, the time before which its timers have nothing to do. Reading it costs no cache miss. */
+    private final LongArrayList timerDueTimesMs = new LongArrayList();
+
     private final ArrayDeque<ExchangeSession> unflushedSessions = new ArrayDeque<>();
     private final PriorityQueue<DelayedTask> delayedTasks =
             new PriorityQueue<>(Comparator.comparingLong(DelayedTask::dueMs));
@@ -61,7 +69,9 @@ public final class SessionGroup implements Agent {
     /** Creates a session, which stays offline until {@link ExchangeSession#connect()}. */
     public ExchangeSession createSession(SessionOptions options, SessionListener listener) {
         var session = new ExchangeSession(this, options, listener);
+        session.groupIndex = sessions.size();
         sessions.add(session);
+        timerDueTimesMs.addLong(ALWAYS_DUE);
         return session;
     }
 
@@ -117,17 +127,22 @@ public final class SessionGroup implements Agent {
         return sessionCount;
     }
 
-    /** Visits each session once a period, a few at a time, so that a large group causes no pause. */
+    /** Visits each session whose timers are due once a period, a few at a time, so that a large group causes no pause. */
     private void runTimers() {
         long stepNs = Math.max(1, TIMER_PERIOD_NS / Math.max(1, sessions.size()));
         lastTimerNs = Math.max(lastTimerNs, nowNs - TIMER_PERIOD_NS);
         while (nowNs - lastTimerNs >= stepNs && !sessions.isEmpty()) {
             lastTimerNs += stepNs;
             timerIndex = timerIndex + 1 < sessions.size() ? timerIndex + 1 : 0;
+            if (timerDueTimesMs.getLong(timerIndex) > getNowMs()) {
+                continue;
+            }
             ExchangeSession session = sessions.get(timerIndex);
             if (session.isClosed()) {
+                sessions.getLast().groupIndex = timerIndex;
                 sessions.set(timerIndex, sessions.getLast());
                 sessions.removeLast();
+                timerDueTimesMs.fastUnorderedRemove(timerIndex);
             } else {
                 session.runTimers();
             }
@@ -159,6 +174,10 @@ public final class SessionGroup implements Agent {
             }
         }
         context.logouts.closeExpiredLinks(Long.MAX_VALUE);
+    }
+
+    void setTimerDueTime(ExchangeSession session, long dueTimeMs) {
+        timerDueTimesMs.setLong(session.groupIndex, dueTimeMs);
     }
 
     void scheduleFlush(ExchangeSession session) {

@@ -125,6 +125,10 @@ final class GatewayBalancer {
         return NO_MOVE;
     }
 
+    boolean isSettled(int preferredIndex) {
+        return comparison == null && slowVerdictCount == 0 && presentIndex == preferredIndex;
+    }
+
     void cancelComparison() {
         slowVerdictCount = 0;
         closeProbes();

@@ -293,6 +293,11 @@ public final class GatewayConnector implements LinkListener {
         return gatewayOrder.get(orderIndex);
     }
 
+    /** Returns whether {@link #runTimers} has nothing to do until a frame arrives, the link ends or another method is called. */
+    public boolean isSettled() {
+        return established != null && !isConnecting && balancer.isSettled(preferredIndex);
+    }
+
     public void runTimers(long nowMs) {
         if (isConnecting && nowMs >= deadlineMs) {
             if (candidate == null) {

@@ -49,11 +49,15 @@ public final class GatewayMonitor {
         return lastReceiveMs;
     }
 
-    /** Returns whether a heartbeat is due, which it is sooner on a connection whose silence must be noticed within seconds. */
-    public boolean isHeartbeatDue(boolean isWatched) {
-        long nowMs = context.getNowMs();
-        return nowMs - lastHeartbeatMs >= MAX_INTERVAL_MS
-                || (isWatched && !isWaiting && nowMs - lastReceiveMs >= WATCHED_SILENCE_MS);
+    /** Returns when a heartbeat is due, which it is sooner on a connection whose silence must be noticed within seconds. */
+    public long getNextHeartbeatMs(boolean isWatched) {
+        long latestMs = lastHeartbeatMs + MAX_INTERVAL_MS;
+        return isWatched && !isWaiting ? Math.min(latestMs, lastReceiveMs + WATCHED_SILENCE_MS) : latestMs;
+    }
+
+    /** Returns whether no frame has followed the last heartbeat. */
+    public boolean isWaiting() {
+        return isWaiting;
     }
 
     /** Returns whether a heartbeat is due for a reply that is owed since {@code owedSinceMs}. The intervals double. */
