@@ -25,6 +25,7 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import com.lucerna.exchange.webapi.server.WebApi;
 import com.lucerna.exchange.webapi.server.WebServer;
 import com.lucerna.exchange.webapi.server.WebSettings;
@@ -43,6 +44,7 @@ import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.SystemEpochClock;
+import org.agrona.concurrent.SystemNanoClock;
 
 /** Runs the web API in a gateway process. It reaches the exchange as any client does, through the binary protocol. */
 public final class WebApiExtension implements GatewayExtension {
@@ -76,12 +78,13 @@ public final class WebApiExtension implements GatewayExtension {
         SessionOptions observerOptions = SessionOptions.createDefault(
                 List.of(MARKET_DATA_ADDRESS), ApiKey.derive(newestSecret, Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;
+        MemoryBudget memory = createMemoryBudget(metrics);
         EventLoopGroup connectionLoops =
                 addLoops(EventLoops.createPollingLoops("web", settings.threadCount(), CpuRequest::forAuxiliaryServer));
         var publicData = new SessionExecutor<>(
                 addLoops(EventLoops.createLoops("web-public", 1)).next(),
                 networkFactory,
-                (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
+                (group, _) -> new PublicData(group, observerOptions, memory, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, (group, _) -> {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
             var catalog = new MarketCatalog(observer);
@@ -119,6 +122,7 @@ public final class WebApiExtension implements GatewayExtension {
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
                 settings.createPolicy(masterSecrets, ExchangeHistory.loadHistory(deployment), clock),
+                memory,
                 new WebApi(
                         publicData,
                         accounts,
@@ -144,6 +148,15 @@ public final class WebApiExtension implements GatewayExtension {
                 MAINTENANCE_PERIOD_MS,
                 MAINTENANCE_PERIOD_MS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private static MemoryBudget createMemoryBudget(Metrics metrics) {
+        var memory = new MemoryBudget(MemoryBudget.computeDefaultLimitBytes(), SystemNanoClock.INSTANCE);
+        metrics.registerGauge("web_memory_bytes", "Bytes in the web API's queues and caches", memory::getUsedBytes);
+        metrics.registerGauge("web_memory_limit_bytes", "The limit of lucerna_web_memory_bytes", memory::getLimitBytes);
+        metrics.registerGauge(
+                "web_evicted_connections", "Connections closed for memory since the start", memory::getEvictionCount);
+        return memory;
     }
 
     /** Reads the manifest again, because gateways are added, moved and removed while this one runs. */

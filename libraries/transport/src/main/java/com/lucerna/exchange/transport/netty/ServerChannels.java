@@ -33,6 +33,20 @@ public final class ServerChannels {
             SourceQuota<Channel> quota,
             BiConsumer<Channel, Object> initializer) {
         var portOutput = new OutputLimiter.PortOutput();
+        return bindServerWithoutOutputLimit(acceptLoops, eventLoops, portName, address, quota, (channel, source) -> {
+            initializer.accept(channel, source);
+            limitOutput(channel.pipeline(), new OutputLimiter(portOutput, channel.pipeline()));
+        });
+    }
+
+    /** As {@link #bindServer}, for an {@code initializer} that bounds the output itself. */
+    public static Channel bindServerWithoutOutputLimit(
+            EventLoopGroup acceptLoops,
+            EventLoopGroup eventLoops,
+            String portName,
+            InetSocketAddress address,
+            SourceQuota<Channel> quota,
+            BiConsumer<Channel, Object> initializer) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(acceptLoops, eventLoops)
                 .channel(EpollServerSocketChannel.class)
@@ -44,7 +58,6 @@ public final class ServerChannels {
                         admitChannel(quota, source, channel);
                         if (channel.isOpen()) {
                             initializer.accept(channel, source);
-                            limitOutput(channel.pipeline(), new OutputLimiter(portOutput, channel.pipeline()));
                         }
                     }
                 })

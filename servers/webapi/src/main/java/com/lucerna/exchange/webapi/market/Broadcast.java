@@ -2,25 +2,35 @@ package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
-import com.lucerna.exchange.webapi.call.Subscriber;
 import com.lucerna.exchange.webapi.session.FeedMonitor;
+import com.lucerna.exchange.webapi.stream.EventRings;
+import com.lucerna.exchange.webapi.stream.RingSubscriber;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
-/** The subscribers of one public stream that needs no feed of its own. Its owner removes it once it has ended. */
+/**
+ * One public stream. An event costs this thread the same for any number of subscribers, which read the ring on their own. Its owner removes
+ * it once it has ended.
+ */
 final class Broadcast {
-    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private final Set<RingSubscriber> subscribers = new LinkedHashSet<>();
     private final FeedMonitor monitor = new FeedMonitor();
+    private final EventRings.Ring ring;
+
+    Broadcast(EventRings rings) {
+        ring = rings.createRing();
+    }
 
     /** Completes once the stream runs. */
-    CompletableFuture<Void> addSubscriber(Subscriber subscriber) {
+    CompletableFuture<Void> addSubscriber(RingSubscriber subscriber) {
         subscribers.add(subscriber);
+        subscriber.attachCursor(ring.openCursor());
         return monitor.waitForStart();
     }
 
-    void removeSubscriber(Subscriber subscriber) {
+    void removeSubscriber(RingSubscriber subscriber) {
         subscribers.remove(subscriber);
     }
 
@@ -32,9 +42,11 @@ final class Broadcast {
         monitor.recordProgress();
     }
 
+    /** The subscribers of an ended stream may still read, and must get no event from after a gap. */
     void publishEvent(JsonNode event) {
-        byte[] json = Json.toBytes(event);
-        subscribers.forEach(subscriber -> subscriber.send(json));
+        if (!isUnused()) {
+            ring.appendEvent(Json.toBytes(event));
+        }
     }
 
     /** Ends the stream if it has stalled or is unused, and returns whether it has. */

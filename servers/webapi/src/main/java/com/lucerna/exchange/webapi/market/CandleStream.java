@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.webapi.stream.EventRings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,7 @@ final class CandleStream {
     /** A longer step of the log time ends the stream, so that one step costs bounded work. */
     private static final int MAX_PERIODS_PER_STEP = 1_000;
 
-    final Broadcast broadcast = new Broadcast();
+    final Broadcast broadcast;
     final Market market;
     final CandleInterval interval;
     private final EpochClock clock;
@@ -31,7 +32,8 @@ final class CandleStream {
     private boolean isChanged;
     private long lastTradeId;
 
-    CandleStream(Market market, CandleInterval interval, EpochClock clock) {
+    CandleStream(Market market, CandleInterval interval, EventRings rings, EpochClock clock) {
+        broadcast = new Broadcast(rings);
         this.clock = clock;
         this.market = market;
         this.interval = interval;

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.stream.EventRings;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,6 +45,7 @@ final class FillStreams {
     private final AsyncSession session;
     private final AsyncSession archiveSession;
     private final MarketCatalog catalog;
+    private final EventRings rings;
     private final EpochClock clock;
 
     /** Once the feed has reached its position, the feed has delivered every fill before its time. */
@@ -53,10 +55,16 @@ final class FillStreams {
     private long feedPosition = -1;
     private int loadCount;
 
-    FillStreams(AsyncSession session, AsyncSession archiveSession, MarketCatalog catalog, EpochClock clock) {
+    FillStreams(
+            AsyncSession session,
+            AsyncSession archiveSession,
+            MarketCatalog catalog,
+            EventRings rings,
+            EpochClock clock) {
         this.session = session;
         this.archiveSession = archiveSession;
         this.catalog = catalog;
+        this.rings = rings;
         this.clock = clock;
         session.scheduleTask(PUBLISH_PERIOD_MS, this::readState);
     }
@@ -65,7 +73,7 @@ final class FillStreams {
         return candlesByMarket
                 .computeIfAbsent(market.getId(), _ -> new HashMap<>())
                 .computeIfAbsent(interval, _ -> {
-                    var stream = new CandleStream(market, interval, clock);
+                    var stream = new CandleStream(market, interval, rings, clock);
                     unloadedStreams.add(stream);
                     session.scheduleTask(0, this::loadStreams);
                     return stream;
@@ -74,7 +82,7 @@ final class FillStreams {
     }
 
     Broadcast openLiquidationStream(int marketId) {
-        return liquidationStreams.computeIfAbsent(marketId, _ -> new Broadcast());
+        return liquidationStreams.computeIfAbsent(marketId, _ -> new Broadcast(rings));
     }
 
     private void loadStreams() {

@@ -1,14 +1,11 @@
 package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.Decimals;
-import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.MarketState;
-import com.lucerna.exchange.webapi.call.Json;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.stream.Stream;
-import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A market's state at the last read, with the conversions to the API's decimal strings. */
 public record Market(MarketState state) {
@@ -61,9 +58,14 @@ public record Market(MarketState state) {
                         .toPlainString();
     }
 
-    ArrayNode formatLevels(Stream<Depth.Level> levels) {
-        return Json.createArray(levels.map(level -> Json.createArray(Stream.empty())
-                .add(formatPrice(level.priceTicks()))
-                .add(formatQuantity(level.lots()))));
+    /** Sets the fields of the prices that the market has. The engine has 0 for both before the first report. */
+    ObjectNode addPrices(ObjectNode target, String markName, String indexName) {
+        if (state.markPriceTicks() != 0) {
+            target.put(markName, formatPrice(state.markPriceTicks()));
+        }
+        if (state.indexPriceTicks() != 0) {
+            target.put(indexName, formatPrice(state.indexPriceTicks()));
+        }
+        return target;
     }
 }

@@ -47,22 +47,16 @@ public final class MarketEndpoints {
 
     public CompletableFuture<JsonNode> getDepth(Parameters parameters) {
         int limit = parameters.getLimit(MarketStream.DEPTH_LEVEL_COUNT, MarketStream.DEPTH_LEVEL_COUNT);
-        return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> data.getStreams()
-                        .getStream(market.getId())
-                        .readDepth()
-                        .thenApply(depth -> Json.createObject()
-                                .put("lastUpdateId", depth.sequence())
-                                .put("E", clock.time())
-                                .put("T", clock.time())
-                                .set(
-                                        "bids",
-                                        market.formatLevels(
-                                                depth.bids().stream().limit(limit)))
-                                .set(
-                                        "asks",
-                                        market.formatLevels(
-                                                depth.asks().stream().limit(limit)))));
+        return catalog.resolveMarket(parameters.getText("symbol")).thenCompose(market -> {
+            MarketStream stream = data.getStreams().getStream(market.getId());
+            return stream.readDepth().thenApply(depth -> {
+                ObjectNode reply = Json.createObject()
+                        .put("lastUpdateId", depth.sequence())
+                        .put("E", clock.time())
+                        .put("T", clock.time());
+                return stream.encodeDepth(depth).addLevels(reply, "bids", "asks", limit);
+            });
+        });
     }
 
     public CompletableFuture<JsonNode> getBookTicker(Parameters parameters) {
@@ -145,9 +139,7 @@ public final class MarketEndpoints {
     public CompletableFuture<JsonNode> getPremiumIndex(Parameters parameters) {
         return describeMarkets(
                 parameters,
-                market -> startReply(market)
-                        .put("markPrice", market.formatPrice(market.state().markPriceTicks()))
-                        .put("indexPrice", market.formatPrice(market.state().indexPriceTicks()))
+                market -> market.addPrices(startReply(market), "markPrice", "indexPrice")
                         .put("lastFundingRate", market.formatFundingRate())
                         .put("nextFundingTime", market.state().nextFundingTimeMs()));
     }

@@ -5,8 +5,10 @@ import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
-import com.lucerna.exchange.webapi.call.Subscriber;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import com.lucerna.exchange.webapi.session.FeedMonitor;
+import com.lucerna.exchange.webapi.stream.EventRings;
+import com.lucerna.exchange.webapi.stream.RingSubscriber;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -43,22 +45,25 @@ public final class MarketStreams {
             "!markPrice@arr@3s",
             Topic.MARK_PRICE);
 
-    private record Subscription(Function<Subscriber, CompletableFuture<Void>> starter, Consumer<Subscriber> stopper) {
+    private record Subscription(
+            Function<RingSubscriber, CompletableFuture<Void>> starter, Consumer<RingSubscriber> stopper) {
         Subscription(Broadcast broadcast) {
             this(broadcast::addSubscriber, broadcast::removeSubscriber);
         }
     }
 
     private final Int2ObjectHashMap<MarketStream> streamsByMarket = new Int2ObjectHashMap<>();
-    private final Map<Subscriber, Subscription> subscriptions = new HashMap<>();
+    private final Map<RingSubscriber, Subscription> subscriptions = new HashMap<>();
     private final Map<Topic, Broadcast> listStreams = new EnumMap<>(Topic.class);
     private final FillStreams fillStreams;
     private final SessionGroup group;
     private final AsyncSession session;
     private final MarketCatalog catalog;
     private final IntFunction<Optional<TradeStatistics>> statistics;
+    private final EventRings rings;
+    private final MemoryBudget memory;
     private final EpochClock clock;
-    private final SourceQuota<Subscriber> quota;
+    private final SourceQuota<RingSubscriber> quota;
 
     MarketStreams(
             SessionGroup group,
@@ -66,8 +71,12 @@ public final class MarketStreams {
             MarketCatalog catalog,
             IntFunction<Optional<TradeStatistics>> statistics,
             FillStreams fillStreams,
+            EventRings rings,
+            MemoryBudget memory,
             int maxStreams,
             EpochClock clock) {
+        this.rings = rings;
+        this.memory = memory;
         this.clock = clock;
         this.fillStreams = fillStreams;
         this.group = group;
@@ -80,11 +89,12 @@ public final class MarketStreams {
     }
 
     MarketStream getStream(int marketId) {
-        return streamsByMarket.computeIfAbsent(marketId, _ -> new MarketStream(session, catalog, marketId, clock));
+        return streamsByMarket.computeIfAbsent(
+                marketId, _ -> new MarketStream(session, catalog, rings, memory, marketId, clock));
     }
 
     /** Starts the stream {@code streamName}, charges it to {@code source}, and completes once it runs. */
-    public CompletableFuture<Void> addSubscriber(String streamName, Object source, Subscriber subscriber) {
+    public CompletableFuture<Void> addSubscriber(String streamName, Object source, RingSubscriber subscriber) {
         return resolveStream(streamName)
                 .thenCompose(opener -> subscriber.isActive()
                         ? addSubscription(source, subscriber, opener.get())
@@ -100,7 +110,7 @@ public final class MarketStreams {
         Topic listTopic = LIST_TOPICS.get(name);
         if (listTopic != null) {
             return CompletableFuture.completedFuture(
-                    () -> new Subscription(listStreams.computeIfAbsent(listTopic, _ -> new Broadcast())));
+                    () -> new Subscription(listStreams.computeIfAbsent(listTopic, _ -> new Broadcast(rings))));
         }
         if (name.equals(ALL_LIQUIDATIONS_NAME)) {
             return CompletableFuture.completedFuture(
@@ -126,8 +136,9 @@ public final class MarketStreams {
                 subscriber -> getStream(market.getId()).removeSubscriber(topic, subscriber));
     }
 
-    private CompletableFuture<Void> addSubscription(Object source, Subscriber subscriber, Subscription subscription) {
-        Subscriber evicted = quota.addItem(source, subscriber);
+    private CompletableFuture<Void> addSubscription(
+            Object source, RingSubscriber subscriber, Subscription subscription) {
+        RingSubscriber evicted = quota.addItem(source, subscriber);
         if (subscriber.equals(evicted)) {
             throw new ApiException(
                     ApiException.TOO_MANY_REQUESTS, "This address or API key has its share of max_streams.");
@@ -141,7 +152,7 @@ public final class MarketStreams {
         return subscription.starter().apply(subscriber);
     }
 
-    public void removeSubscriber(Subscriber subscriber) {
+    public void removeSubscriber(RingSubscriber subscriber) {
         Subscription subscription = subscriptions.remove(subscriber);
         if (subscription != null) {
             quota.removeItem(subscriber);
@@ -153,8 +164,7 @@ public final class MarketStreams {
         group.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkSources);
         listStreams.values().removeIf(Broadcast::checkEnd);
         fillStreams.checkStreams();
-        List.copyOf(streamsByMarket.values())
-                .forEach(stream -> stream.getFeeds().checkSources(stream::isSourceUsed));
+        List.copyOf(streamsByMarket.values()).forEach(MarketStream::checkSources);
     }
 
     /** Each event comes from a new read, so the streams pause while the exchange cannot answer. */

@@ -10,6 +10,8 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
+import com.lucerna.exchange.webapi.stream.EventRings;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.EpochClock;
@@ -24,14 +26,16 @@ public final class PublicData implements SessionListener {
     private final MarketStreams streams;
     private final FillStreams fillStreams;
 
-    public PublicData(SessionGroup group, SessionOptions options, int maxStreams, EpochClock clock) {
-
+    public PublicData(
+            SessionGroup group, SessionOptions options, MemoryBudget memory, int maxStreams, EpochClock clock) {
+        var rings = new EventRings(memory);
         this.session = new AsyncSession(group, options, this);
         this.catalog = new MarketCatalog(session);
         var archiveSession =
                 new AsyncSession(group, options.withSlot(Limits.BULK_OBSERVER_SLOT), new SessionListener() {});
-        this.fillStreams = new FillStreams(session, archiveSession, catalog, clock);
-        this.streams = new MarketStreams(group, session, catalog, this::findStatistics, fillStreams, maxStreams, clock);
+        this.fillStreams = new FillStreams(session, archiveSession, catalog, rings, clock);
+        this.streams = new MarketStreams(
+                group, session, catalog, this::findStatistics, fillStreams, rings, memory, maxStreams, clock);
         this.tickers = new Tickers(archiveSession, catalog);
         session.getSession().subscribe(FeedKind.FILLS, 0, 1);
     }
@@ -61,9 +65,7 @@ public final class PublicData implements SessionListener {
             }
             case DEPTH -> {
                 Depth depth = Depth.decode(buffer, offset);
-                MarketStream stream = streams.getStream(depth.marketId());
-                stream.getFeeds().recordProgress(Topic.Source.DEPTH);
-                stream.advanceDepth(depth);
+                streams.getStream(depth.marketId()).handleDepthEvent(depth);
             }
             default ->
                 streams.getStream(StreamEvents.getMarketId(buffer, offset))

@@ -46,9 +46,7 @@ final class StateEvents {
     static Optional<ObjectNode> createEvent(
             Topic topic, Market market, Optional<TradeStatistics> statistics, long nowMs) {
         if (topic == Topic.MARK_PRICE) {
-            return Optional.of(startEvent("markPriceUpdate", market, nowMs)
-                    .put("p", market.formatPrice(market.state().markPriceTicks()))
-                    .put("i", market.formatPrice(market.state().indexPriceTicks()))
+            return Optional.of(market.addPrices(startEvent("markPriceUpdate", market, nowMs), "p", "i")
                     .put("r", market.formatFundingRate())
                     .put("T", market.state().nextFundingTimeMs()));
         }

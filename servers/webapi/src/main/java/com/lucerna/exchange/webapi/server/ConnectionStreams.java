@@ -1,14 +1,19 @@
 package com.lucerna.exchange.webapi.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.access.ListenKey;
 import com.lucerna.exchange.webapi.account.UserSubscribers;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Subscriber;
+import com.lucerna.exchange.webapi.stream.EventRings;
+import com.lucerna.exchange.webapi.stream.RingSubscriber;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,20 +22,28 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionStreams {
     private static final int MAX_STREAMS_PER_CALL = 1_024;
     private static final int STREAMS_PER_WEIGHT = 16;
-    private static final byte[] WRAPPER_START = WebSocketOutput.toAscii("{\"stream\":");
-    private static final byte[] DATA_START = WebSocketOutput.toAscii(",\"data\":");
     private static final byte[] WRAPPER_END = WebSocketOutput.toAscii("}");
+
+    /** A subscription's objects on all threads, without its name. */
+    static final int SUBSCRIPTION_BYTES = 1 << 10;
 
     private final Map<String, NamedStream> streamsByName = new LinkedHashMap<>();
     private final WebApi api;
     private final Caller caller;
+    private final ConnectionOutput connection;
     private final WebSocketOutput output;
     private volatile boolean isCombined;
-    private boolean areMarketStreamsAllowed;
 
-    ConnectionStreams(WebApi api, Caller caller, WebSocketOutput output) {
+    /** Null on a thread that carries calls. */
+    private @Nullable StreamWriter writer;
+
+    /** Null until the first market stream runs. */
+    private @Nullable StreamCursors cursors;
+
+    ConnectionStreams(WebApi api, Caller caller, ConnectionOutput connection, WebSocketOutput output) {
         this.api = api;
         this.caller = caller;
+        this.connection = connection;
         this.output = output;
     }
 
@@ -40,10 +53,14 @@ final class ConnectionStreams {
 
     void setCombined(boolean value) {
         isCombined = value;
+        if (cursors != null) {
+            cursors.setCombined(value);
+        }
     }
 
-    void setMarketStreamsAllowed(boolean value) {
-        areMarketStreamsAllowed = value;
+    /** Allows market streams, unless {@code threadWriter} is null. */
+    void setWriter(@Nullable StreamWriter threadWriter) {
+        writer = threadWriter;
     }
 
     List<String> listNames() {
@@ -70,22 +87,40 @@ final class ConnectionStreams {
             return existing.started;
         }
         var stream = new NamedStream(name);
+        if (!connection.getMemory().tryReserve(stream.getReservedBytes())) {
+            return CompletableFuture.failedFuture(
+                    new ApiException(ApiException.REFUSED, "refused: the connection is closing"));
+        }
         streamsByName.put(name, stream);
         stream.started = stream.started
                 .thenCompose(_ ->
                         StreamUrl.isListenKey(name) ? startUserStream(name, stream) : startMarketStream(name, stream))
                 .whenCompleteAsync(
                         (_, failure) -> {
-                            if (failure != null) {
-                                streamsByName.remove(name, stream);
+                            if (failure == null) {
+                                startCursor(stream);
+                            } else if (streamsByName.remove(name, stream)) {
+                                connection.getMemory().release(stream.getReservedBytes());
                             }
                         },
-                        output.channel().eventLoop());
+                        connection::runOnLoop);
         return stream.started;
     }
 
+    private void startCursor(NamedStream stream) {
+        EventRings.Cursor cursor = stream.cursor;
+        if (cursor == null || !stream.isSubscribed) {
+            return;
+        }
+        if (cursors == null) {
+            cursors = new StreamCursors(connection, Objects.requireNonNull(writer), isCombined);
+            writer.addConnection(cursors);
+        }
+        stream.cursorRemover = cursors.addCursor(cursor, stream.wrapperPrefix);
+    }
+
     private CompletableFuture<Void> startMarketStream(String name, NamedStream stream) {
-        if (!areMarketStreamsAllowed) {
+        if (writer == null) {
             throw new ApiException(
                     ApiException.BAD_PARAMETER,
                     "Market streams are not served under /ws-fapi; connect to /ws or /stream.");
@@ -114,7 +149,7 @@ final class ConnectionStreams {
                                     stream::isActive,
                                     () -> stream.close("the master secret of the listen key was retired"));
                         },
-                        output.channel().eventLoop());
+                        connection::runOnLoop);
     }
 
     void removeStreams(List<String> names) {
@@ -124,6 +159,8 @@ final class ConnectionStreams {
                 continue;
             }
             stream.isSubscribed = false;
+            stream.cursorRemover.run();
+            connection.getMemory().release(stream.getReservedBytes());
             if (StreamUrl.isListenKey(name)) {
                 api.getAccounts().runAction(_ -> stream.leaveUserStream());
             } else {
@@ -132,11 +169,13 @@ final class ConnectionStreams {
         }
     }
 
-    private final class NamedStream implements Subscriber {
+    private final class NamedStream implements Subscriber, RingSubscriber {
         private final String name;
-        private final byte[] nameJson;
+        private final byte[] wrapperPrefix;
         volatile boolean isSubscribed = true;
         CompletableFuture<Void> started = CompletableFuture.allOf();
+        volatile EventRings.@Nullable Cursor cursor;
+        Runnable cursorRemover = () -> {};
 
         /** Used only on the thread of the accounts' sessions. */
         @Nullable
@@ -144,7 +183,16 @@ final class ConnectionStreams {
 
         NamedStream(String name) {
             this.name = name;
-            nameJson = Json.toBytes(name);
+            wrapperPrefix = ("{\"stream\":" + new String(Json.toBytes(name), UTF_8) + ",\"data\":").getBytes(UTF_8);
+        }
+
+        int getReservedBytes() {
+            return SUBSCRIPTION_BYTES + Character.BYTES * name.length() + wrapperPrefix.length;
+        }
+
+        @Override
+        public void attachCursor(EventRings.Cursor newCursor) {
+            cursor = newCursor;
         }
 
         @Override
@@ -164,7 +212,7 @@ final class ConnectionStreams {
                 return;
             }
             if (isCombined) {
-                output.sendText(WRAPPER_START, nameJson, DATA_START, json, WRAPPER_END);
+                output.sendText(wrapperPrefix, json, WRAPPER_END);
             } else {
                 output.sendText(json);
             }
@@ -172,12 +220,21 @@ final class ConnectionStreams {
 
         @Override
         public void close(String reason) {
-            output.close(reason);
+            if (cursor == null) {
+                output.close(reason);
+                return;
+            }
+            connection.runOnLoop(() -> {
+                if (cursors != null) {
+                    cursors.writeEvents();
+                }
+                output.close(reason);
+            });
         }
 
         @Override
         public boolean isActive() {
-            return isSubscribed && output.channel().isOpen();
+            return isSubscribed && !connection.getMemory().isClosed();
         }
     }
 }

@@ -8,7 +8,7 @@ import io.netty.util.AsciiString;
 
 /** Names the exchange's history in every HTTP response, including the one that opens a WebSocket. */
 final class HistoryHeaderWriter extends ChannelOutboundHandlerAdapter {
-    private static final AsciiString HEADER_NAME = AsciiString.cached("x-lucerna-history-id");
+    static final AsciiString HEADER_NAME = AsciiString.cached("x-lucerna-history-id");
 
     private final AsciiString historyId;
 

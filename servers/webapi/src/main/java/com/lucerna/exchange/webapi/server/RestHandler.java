@@ -5,6 +5,7 @@ import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpContentException;
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +32,10 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final int MAX_PIPELINED_REQUESTS = 256;
     private static final String SIGNATURE_PREFIX = "signature=";
 
+    /** A browser hides other headers than the standard few from a page of another origin. */
+    private static final AsciiString EXPOSED_HEADERS =
+            AsciiString.cached(HttpHeaderNames.RETRY_AFTER + ", " + HistoryHeaderWriter.HEADER_NAME);
+
     private final WebApi api;
     private final Caller caller;
     private final PendingCalls pendingCalls;
@@ -38,10 +44,10 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     /** Whether a request has ended the connection. Later ones would get no response, so they must not execute. */
     private boolean isClosing;
 
-    RestHandler(WebApi api, Caller caller) {
+    RestHandler(WebApi api, Caller caller, MemoryBudget.Allocation memory) {
         this.api = api;
         this.caller = caller;
-        pendingCalls = new PendingCalls(caller.getInput(), MAX_PIPELINED_REQUESTS);
+        pendingCalls = new PendingCalls(caller.getInput(), memory, MAX_PIPELINED_REQUESTS);
     }
 
     /** Returns a future that completes, on the connection's thread, once every request so far has its response. */
@@ -51,11 +57,11 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        if (!pendingCalls.tryAddCall() || !context.channel().isWritable()) {
-            context.close();
-            return;
-        }
-        if (isClosing) {
+        PendingCalls.Call call = isClosing
+                ? null
+                : pendingCalls.tryAddCall(
+                        request.uri().length() + request.content().readableBytes());
+        if (call == null) {
             return;
         }
         boolean isOversized = request.decoderResult().cause() instanceof TooLongHttpContentException;
@@ -63,24 +69,25 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 && (isOversized || request.decoderResult().isSuccess());
         isClosing = !isKeepAlive;
         String method = request.method().name();
-        CompletableFuture<FullHttpResponse> reply = caller.startCall(() -> handleRequest(request));
+        CompletableFuture<FullHttpResponse> reply = caller.startCall(() -> handleRequest(request, call));
         lastResponse = lastResponse
                 .thenCompose(_ -> reply)
                 .handleAsync(
                         (success, failure) -> {
-                            pendingCalls.removeCall();
+                            call.complete();
                             FullHttpResponse response = failure == null
                                     ? success
                                     : createErrorResponse(ApiException.fromFailure(failure), method);
                             if (isOversized) {
                                 response.setStatus(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE);
                             }
-                            return sendResponse(context, response, isKeepAlive);
+                            HttpUtil.setKeepAlive(response, isKeepAlive);
+                            return context.writeAndFlush(response);
                         },
                         context.executor());
     }
 
-    private CompletableFuture<FullHttpResponse> handleRequest(FullHttpRequest request) {
+    private CompletableFuture<FullHttpResponse> handleRequest(FullHttpRequest request, PendingCalls.Call pendingCall) {
         ApiCall call = parseCall(request);
         String path = call.route().substring(call.route().indexOf(' ') + 1);
         if (request.method().equals(HttpMethod.GET) && TradingPage.hasFile(path)) {
@@ -95,7 +102,8 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "X-MBX-APIKEY");
             return CompletableFuture.completedFuture(preflight);
         }
-        return api.handleCall(call, caller).thenApply(body -> createResponse(HttpResponseStatus.OK.code(), body));
+        return api.handleCall(call, caller)
+                .thenApply(body -> createResponse(HttpResponseStatus.OK.code(), pendingCall.retainReply(body)));
     }
 
     private static ApiCall parseCall(FullHttpRequest request) {
@@ -154,6 +162,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED_HEADERS)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return response;
     }
@@ -164,13 +173,5 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, error.getRetryAfterSeconds());
         }
         return response;
-    }
-
-    private static Object sendResponse(ChannelHandlerContext context, FullHttpResponse response, boolean isKeepAlive) {
-        if (!context.channel().isWritable()) {
-            return context.close();
-        }
-        HttpUtil.setKeepAlive(response, isKeepAlive);
-        return context.writeAndFlush(response);
     }
 }

@@ -2,7 +2,6 @@ package com.lucerna.exchange.webapi.server;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -18,15 +17,15 @@ import io.netty.util.ReferenceCountUtil;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed registration closes the channel.
 final class UpgradeHandler extends ChannelInboundHandlerAdapter {
-    private final EventLoopGroup streamLoops;
+    private final StreamThreads streamThreads;
     private final RestHandler restHandler;
     private final WebSocketHandler webSocketHandler;
     private boolean isMoving;
 
-    UpgradeHandler(EventLoopGroup streamLoops, RestHandler restHandler, WebSocketHandler webSocketHandler) {
+    UpgradeHandler(StreamThreads streamThreads, RestHandler restHandler, WebSocketHandler webSocketHandler) {
         this.webSocketHandler = webSocketHandler;
         this.restHandler = restHandler;
-        this.streamLoops = streamLoops;
+        this.streamThreads = streamThreads;
     }
 
     @Override
@@ -59,7 +58,7 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
             request.release();
             return;
         }
-        streamLoops.register(context.channel()).addListener(registration -> {
+        streamThreads.registerChannel(context.channel()).addListener(registration -> {
             if (registration.isSuccess()) {
                 upgradeConnection(context, request);
             } else {
@@ -71,7 +70,7 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
     /** Status 101 is the only confirmation of the streams in a URL, so it waits until they run. */
     private void upgradeConnection(ChannelHandlerContext context, FullHttpRequest request) {
         webSocketHandler
-                .startUrlStreams(request.uri())
+                .startUrlStreams(request.uri(), streamThreads.findWriter(context.channel()))
                 .thenRunAsync(() -> startHandshake(context, request), context.executor());
     }
 

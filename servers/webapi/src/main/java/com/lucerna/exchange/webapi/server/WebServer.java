@@ -3,8 +3,10 @@ package com.lucerna.exchange.webapi.server;
 import com.lucerna.exchange.transport.netty.EventLoops;
 import com.lucerna.exchange.transport.netty.ServerChannels;
 import com.lucerna.exchange.webapi.access.Caller;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -22,23 +24,30 @@ import java.net.InetSocketAddress;
 public final class WebServer implements AutoCloseable {
     static final int MAX_REQUEST_BYTES = 64 << 10;
 
-    private static final int IDLE_TIMEOUT_S = 60;
+    /** Without it the kernel would queue up to 4 MiB for each peer that does not read, outside the memory budget. */
+    private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
-    private final EventLoopGroup streamLoops = EventLoops.createLoops("web-streams", 1);
+    private final StreamThreads streamThreads = new StreamThreads();
     private final EventLoopGroup acceptLoops = EventLoops.createLoops("web-accept", 1);
     private final InetSocketAddress boundAddress;
 
     public WebServer(
-            EventLoopGroup eventLoops, InetSocketAddress address, SslContext tls, Caller.Policy policy, WebApi api) {
+            EventLoopGroup eventLoops,
+            InetSocketAddress address,
+            SslContext tls,
+            Caller.Policy policy,
+            MemoryBudget memory,
+            WebApi api) {
         // Sampling one buffer in 128 records a stack trace, and nothing here keeps a buffer beyond its handler.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
 
-        Channel listener = ServerChannels.bindServer(
+        Channel listener = ServerChannels.bindServerWithoutOutputLimit(
                 acceptLoops, eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
                     // A handshake runs on the thread of the established connections.
                     if (policy.newConnections().tryAcquire(source, 1)) {
-                        addHandlers(channel, tls, api, new Caller(policy, channel, source));
+                        addHandlers(
+                                new ConnectionOutput(channel, memory), tls, api, new Caller(policy, channel, source));
                         channels.add(channel);
                     } else {
                         channel.close();
@@ -54,13 +63,18 @@ public final class WebServer implements AutoCloseable {
         return boundAddress;
     }
 
-    private void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
-        var restHandler = new RestHandler(api, caller);
-        var webSocketHandler = new WebSocketHandler(api, caller, channel);
+    private void addHandlers(ConnectionOutput output, SslContext tls, WebApi api, Caller caller) {
+        Channel channel = output.getChannel();
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
+        var inputMeter = new InputMeter(output);
+        var restHandler = new RestHandler(api, caller, output.getMemory());
+        var webSocketHandler = new WebSocketHandler(api, caller, output);
         channel.pipeline()
                 .addLast(
                         caller.getInput(),
                         tls.newHandler(channel.alloc()),
+                        inputMeter,
+                        output,
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
                         // PendingCalls bounds the pipelined requests. At its own limit the codec would drop their
@@ -70,9 +84,11 @@ public final class WebServer implements AutoCloseable {
                         new HttpServerKeepAliveHandler(),
                         new HistoryHeaderWriter(caller.getHistoryId()),
                         new RequestAggregator(restHandler),
+                        inputMeter.createMessageObserver(),
                         // After the aggregator, so that a request that trickles in does not count as activity.
-                        new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),
-                        new UpgradeHandler(streamLoops, restHandler, webSocketHandler),
+                        new IdleStateHandler(IdleCloser.TIMEOUT_S, 0, 0),
+                        new IdleCloser(output),
+                        new UpgradeHandler(streamThreads, restHandler, webSocketHandler),
                         restHandler,
                         webSocketHandler);
     }
@@ -81,6 +97,6 @@ public final class WebServer implements AutoCloseable {
     public void close() {
         channels.close().awaitUninterruptibly();
         EventLoops.stopLoops(acceptLoops);
-        EventLoops.stopLoops(streamLoops);
+        streamThreads.close();
     }
 }

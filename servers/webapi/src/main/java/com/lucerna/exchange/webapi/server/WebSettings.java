@@ -34,7 +34,7 @@ public record WebSettings(
     /** For each owner, so that others cannot block its cancels. */
     private static final int GUARANTEED_SIGNATURE_CHECKS_PER_SECOND = 10;
 
-    public static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1_000, 3_000, 1_000, 20_000, 2_000);
+    public static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1_000, 3_000, 1_000, 200_000, 2_000);
 
     public WebSettings {
         ConfigChecks.checkPattern("quote_asset", quoteAsset, "[A-Z0-9]{2,10}");

@@ -3,17 +3,15 @@ package com.lucerna.exchange.webapi.server;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
-import io.netty.handler.timeout.IdleStateEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** One WebSocket connection, which may take market streams, user data streams and calls. */
@@ -31,30 +29,28 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final ConnectionStreams streams;
     private final PendingCalls pendingCalls;
 
-    WebSocketHandler(WebApi api, Caller caller, Channel channel) {
+    WebSocketHandler(WebApi api, Caller caller, ConnectionOutput connection) {
         this.api = api;
         this.caller = caller;
-        pendingCalls = new PendingCalls(caller.getInput(), MAX_PENDING_CALLS);
-        output = new WebSocketOutput(channel);
-        streams = new ConnectionStreams(api, caller, output);
+        pendingCalls = new PendingCalls(caller.getInput(), connection.getMemory(), MAX_PENDING_CALLS);
+        output = new WebSocketOutput(connection);
+        streams = new ConnectionStreams(api, caller, connection, output);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof HandshakeComplete) {
             output.completeUpgrade();
-        } else if (event instanceof IdleStateEvent idle) {
-            if (output.isUpgraded() && idle.isFirst()) {
-                context.channel().writeAndFlush(new PingWebSocketFrame());
-            } else {
-                context.channel().close();
-            }
         }
     }
 
-    /** Completes once the streams that the URL names run. If one cannot, the connection closes after its handshake. */
-    CompletableFuture<Void> startUrlStreams(String requestUri) {
-        streams.setMarketStreamsAllowed(!StreamUrl.isForCalls(requestUri));
+    /**
+     * Completes once the streams that the URL names run. If one cannot, the connection closes after its handshake.
+     *
+     * @param writer that of the connection's thread, or null if this takes no market streams
+     */
+    CompletableFuture<Void> startUrlStreams(String requestUri, @Nullable StreamWriter writer) {
+        streams.setWriter(writer);
         return caller.startCall(() -> openStreams(StreamUrl.parse(requestUri))).exceptionally(failure -> {
             output.close(String.valueOf(ApiException.fromFailure(failure).getMessage()));
             return null;
@@ -76,8 +72,8 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             output.close("only text frames are supported");
             return;
         }
-        if (!pendingCalls.tryAddCall()) {
-            output.close("more than " + MAX_PENDING_CALLS + " calls are pending");
+        PendingCalls.Call call = pendingCalls.tryAddCall(frame.content().readableBytes());
+        if (call == null) {
             return;
         }
         byte[][] id = {NULL_RESULT};
@@ -86,9 +82,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                     id[0] = message.has("id") ? Json.toBytes(message.get("id")) : id[0];
                     return handleMessage(id[0], message.path("method").asString(""), message.path("params"));
                 })
+                .thenApply(call::retainReply)
                 .whenCompleteAsync(
                         (result, failure) -> {
-                            pendingCalls.removeCall();
+                            call.complete();
                             if (failure == null) {
                                 output.sendText(REPLY_START, id[0], RESULT_START, result, REPLY_END);
                             } else {

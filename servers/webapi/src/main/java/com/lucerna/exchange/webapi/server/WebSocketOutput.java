@@ -1,79 +1,84 @@
 package com.lucerna.exchange.webapi.server;
 
-import io.netty.buffer.ByteBuf;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
+import com.lucerna.exchange.webapi.stream.FrameBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
-/** Writes to one WebSocket connection, from any thread. The streams of a URL start before the handshake, so output waits for it. */
+/**
+ * Takes the replies and user data events of one WebSocket from any thread. Each counts against the memory budget while it waits for the
+ * connection's thread, or for the handshake, before which the streams of a URL start.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class WebSocketOutput {
-    private static final int MAX_CLOSE_REASON_LENGTH = 100;
+    private static final int QUEUE_NODE_BYTES = 64;
 
+    private final ConnectionOutput output;
     private final Channel channel;
-    private final List<Runnable> deferredWrites = new ArrayList<>();
-    private long deferredBytes;
-    private volatile boolean isUpgraded;
+    private final MemoryBudget.Allocation memory;
+    private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
+    private volatile @Nullable String closeReason;
 
-    WebSocketOutput(Channel channel) {
-        this.channel = channel;
-    }
-
-    Channel channel() {
-        return channel;
-    }
-
-    boolean isUpgraded() {
-        return isUpgraded;
+    WebSocketOutput(ConnectionOutput output) {
+        this.output = output;
+        channel = output.getChannel();
+        memory = output.getMemory();
+        channel.closeFuture().addListener(_ -> writeFrames());
     }
 
     /** Writes what has waited for the handshake. Call it on the connection's thread. */
-    synchronized void completeUpgrade() {
-        deferredWrites.forEach(Runnable::run);
-        deferredWrites.clear();
-        isUpgraded = true;
+    void completeUpgrade() {
+        output.completeUpgrade();
+        writeFrames();
     }
 
-    /** Sends the parts as one text frame, or closes a connection whose reader has fallen behind. */
+    /** Sends the parts as one text frame, unless the connection is closing. */
     void sendText(byte[]... parts) {
-        ByteBuf text = parts.length == 1 ? Unpooled.wrappedBuffer(parts[0]) : Unpooled.copiedBuffer(parts);
-        if (isUpgraded) {
-            writeText(text);
-        } else {
-            deferWrite(text.readableBytes(), () -> writeText(text));
+        byte[] frame = FrameBuffer.encodeText(parts);
+        if (closeReason == null && memory.tryReserve(QUEUE_NODE_BYTES + frame.length)) {
+            frames.add(frame);
+            requestWrite();
         }
     }
 
-    private void writeText(ByteBuf text) {
-        if (channel.isWritable()) {
-            channel.writeAndFlush(new TextWebSocketFrame(text));
-        } else {
-            channel.close();
-        }
-    }
-
+    /** Closes the connection after the texts that were sent before. */
     void close(String reason) {
-        String asciiReason = reason.substring(0, Math.min(reason.length(), MAX_CLOSE_REASON_LENGTH))
-                .replaceAll("[^ -~]", "?");
-        deferWrite(MAX_CLOSE_REASON_LENGTH, () -> {
-            channel.writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.POLICY_VIOLATION, asciiReason));
-            channel.close();
-        });
+        if (closeReason == null) {
+            closeReason = reason;
+            requestWrite();
+        }
     }
 
-    private synchronized void deferWrite(int byteCount, Runnable write) {
-        if (isUpgraded) {
-            write.run();
-        } else if (deferredBytes > channel.config().getWriteBufferHighWaterMark()) {
-            channel.close();
-        } else {
-            deferredBytes += byteCount;
-            deferredWrites.add(write);
+    private void requestWrite() {
+        if (channel.eventLoop().inEventLoop()) {
+            writeFrames();
+        } else if (!isWriteScheduled.getAndSet(true)) {
+            output.runOnLoop(() -> {
+                isWriteScheduled.set(false);
+                writeFrames();
+            });
+        }
+    }
+
+    private void writeFrames() {
+        if (!output.isUpgraded() && channel.isOpen()) {
+            return;
+        }
+        String reason = closeReason;
+        for (byte[] frame; (frame = frames.poll()) != null; ) {
+            memory.release(QUEUE_NODE_BYTES + frame.length);
+            if (!memory.isClosed()) {
+                channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
+            }
+        }
+        if (reason != null && !memory.isClosed()) {
+            output.closeWebSocket(reason);
         }
     }
 

@@ -43,7 +43,8 @@ export function watchMarket() {
     async () => [`${prefix}@markPrice`, `${prefix}@depth${LEVEL_COUNT}`],
     (event) => {
       if (event.e === "depthUpdate") return showBook(event.u, event.b, event.a);
-      getElement("prices").textContent = `Mark ${event.p} · Index ${event.i} · Funding ${(100 * event.r).toFixed(4)}%`;
+      getElement("prices").textContent =
+        `Mark ${event.p ?? "none"} · Index ${event.i ?? "none"} · Funding ${(100 * event.r).toFixed(4)}%`;
       if (bookUpdateId < 0) {
         callApi("GET /fapi/v1/depth", { symbol, limit: LEVEL_COUNT }).then(
           (book) => showBook(book.lastUpdateId, book.bids, book.asks),

@@ -3,9 +3,7 @@ package com.lucerna.exchange.webapi.market;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.Candle;
-import com.lucerna.exchange.webapi.call.Json;
-import com.lucerna.exchange.webapi.call.Subscriber;
-import java.nio.charset.StandardCharsets;
+import com.lucerna.exchange.webapi.stream.RingReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -15,14 +13,12 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tools.jackson.databind.JsonNode;
 
 final class CandleStreamTest {
     private static final long MINUTE_MS = 60_000;
     private static final int TRADE_COUNT = 60;
 
     private final Market market = MarginBracketsTest.createMarket(List.of());
-    private final List<JsonNode> finalCandles = new ArrayList<>();
 
     static LongStream listSeeds() {
         return LongStream.range(0, 200);
@@ -42,8 +38,9 @@ final class CandleStreamTest {
         int archivedCount = 1 + random.nextInt(TRADE_COUNT / 2);
         int countAtRequest = random.nextInt(archivedCount + 1);
         int countAtAnswer = countAtRequest + random.nextInt(TRADE_COUNT / 2);
-        var stream = new CandleStream(market, CandleInterval.parse("1m"), () -> 0);
-        var _ = stream.broadcast.addSubscriber(new FinalCandleCollector());
+        var stream = new CandleStream(market, CandleInterval.parse("1m"), RingReader.createRings(), () -> 0);
+        var reader = new RingReader();
+        var _ = stream.broadcast.addSubscriber(reader);
         var stored = sumByMinute(trades.subList(0, archivedCount)).lastEntry();
 
         for (int index = 0; index < TRADE_COUNT; index++) {
@@ -75,7 +72,9 @@ final class CandleStreamTest {
                     market.formatQuantity(candle.takerBuyLots()),
                     Long.toString(candle.tradeCount())));
         }
-        assertThat(finalCandles.stream()
+        assertThat(reader.readEvents().stream()
+                        .map(event -> event.path("k"))
+                        .filter(candle -> candle.path("x").asBoolean())
                         .map(candle -> String.join(
                                 " ",
                                 List.of("t", "o", "l", "c", "V", "n").stream()
@@ -88,31 +87,5 @@ final class CandleStreamTest {
         var minutes = new TreeMap<Long, Candle>();
         trades.forEach(trade -> minutes.merge(trade.startTimeMs() / MINUTE_MS * MINUTE_MS, trade, Candle::mergeCandle));
         return minutes;
-    }
-
-    private final class FinalCandleCollector implements Subscriber {
-        @Override
-        public String getStreamName() {
-            return "test@kline_1m";
-        }
-
-        @Override
-        public void send(byte[] json) {
-            JsonNode candle = Json.parse("event", new String(json, StandardCharsets.UTF_8))
-                    .path("k");
-            if (candle.path("x").asBoolean()) {
-                finalCandles.add(candle);
-            }
-        }
-
-        @Override
-        public void close(String reason) {
-            throw new AssertionError(reason);
-        }
-
-        @Override
-        public boolean isActive() {
-            return true;
-        }
     }
 }

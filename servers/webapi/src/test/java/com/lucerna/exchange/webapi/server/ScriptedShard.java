@@ -50,8 +50,10 @@ import com.lucerna.exchange.protocol.sbe.TradeEventEncoder;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkListener;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,6 +78,11 @@ final class ScriptedShard implements LinkListener {
     /** The templates of the client frames that are handled late, so that the others overtake them. */
     final Set<Short> delayedTemplates = ConcurrentHashMap.newKeySet();
 
+    /** The templates of the client frames that wait for {@link #releaseHeldFrames}. */
+    final Set<Short> heldTemplates = ConcurrentHashMap.newKeySet();
+
+    private final List<Runnable> heldFrames = new ArrayList<>();
+
     /** The feeds whose next subscription is rejected. */
     final Set<FeedKind> rejectedFeeds = ConcurrentHashMap.newKeySet();
 
@@ -96,6 +103,7 @@ final class ScriptedShard implements LinkListener {
     volatile boolean hasReadScope = true;
     volatile @Nullable RefusalReason readRefusal;
     volatile int marketCount = 2;
+    volatile long markPriceTicks = 7;
 
     /** Gives the account, which is its own owner, of a key id. */
     volatile IntUnaryOperator accountIdFunction = _ -> 2;
@@ -234,7 +242,9 @@ final class ScriptedShard implements LinkListener {
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
         var frame = new UnsafeBuffer(new byte[length]);
         frame.putBytes(0, buffer, offset, length);
-        if (delayedTemplates.contains((short) Messages.getTemplateId(frame, 0))) {
+        if (heldTemplates.contains((short) Messages.getTemplateId(frame, 0))) {
+            heldFrames.add(() -> handleFrame(link, frame));
+        } else if (delayedTemplates.contains((short) Messages.getTemplateId(frame, 0))) {
             maxDelayedCount.accumulateAndGet(++delayedCount, Math::max);
             thread.schedule(
                     () -> {
@@ -246,6 +256,12 @@ final class ScriptedShard implements LinkListener {
         } else {
             handleFrame(link, frame);
         }
+    }
+
+    void releaseHeldFrames() {
+        heldTemplates.clear();
+        heldFrames.forEach(Runnable::run);
+        heldFrames.clear();
     }
 
     private void handleFrame(Link link, DirectBuffer frame) {
@@ -405,7 +421,7 @@ final class ScriptedShard implements LinkListener {
                     .tickSizeNanos(1_000_000_000)
                     .lotSizeNanos(1_000_000_000)
                     .maxPriceTicks(1_000)
-                    .markPriceTicks(7)
+                    .markPriceTicks(markPriceTicks)
                     .maxPositionLots(1_000)
                     .sequence(sequence);
         }

@@ -61,14 +61,24 @@ final class TestConnection implements AutoCloseable {
     }
 
     Response readResponse() throws IOException {
-        int status = Integer.parseInt(readLine().split(" ", -1)[1]);
+        List<String> head = readHead();
+        int status = Integer.parseInt(head.getFirst().split(" ", -1)[1]);
         int length = 0;
-        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+        for (String line : head) {
             if (line.toLowerCase(Locale.ROOT).startsWith("content-length:")) {
                 length = Integer.parseInt(line.split(":", -1)[1].trim());
             }
         }
         return new Response(status, Json.parse("the body", new String(input.readNBytes(length), UTF_8)));
+    }
+
+    /** Returns the status line and the headers of the next response. */
+    List<String> readHead() throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+            lines.add(line);
+        }
+        return lines;
     }
 
     List<Integer> readStatuses(int responseCount) throws IOException {

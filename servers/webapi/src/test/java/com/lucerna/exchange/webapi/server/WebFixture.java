@@ -28,6 +28,7 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import com.lucerna.exchange.webapi.session.RulesCheck;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
@@ -49,6 +50,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochClock;
+import org.agrona.concurrent.SystemNanoClock;
 
 /** A web port in front of a {@link ScriptedShard}. Its clock advances only when a test sets it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed poll shows as a missing reply.
@@ -76,9 +78,11 @@ final class WebFixture implements AutoCloseable {
     final ScriptedShard shard = new ScriptedShard(shardThread);
     final ScriptedReads reads = new ScriptedReads(shard);
     final AtomicInteger sessionCount = new AtomicInteger();
+    final MemoryBudget memory = new MemoryBudget(256 << 20, SystemNanoClock.INSTANCE);
     final WebServer server;
     volatile long nowMs = 1_800_000_000_000L;
 
+    private final WebApi api;
     private final EventLoopGroup loops = EventLoops.createLoops("web-test", 1);
     private final List<AutoCloseable> resources = new ArrayList<>();
 
@@ -107,7 +111,7 @@ final class WebFixture implements AutoCloseable {
         var publicData = new SessionExecutor<>(
                 loops.next(),
                 network::createClientNetwork,
-                (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
+                (group, _) -> new PublicData(group, observerOptions, memory, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, (group, _) -> {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
             var catalog = new MarketCatalog(observer);
@@ -128,6 +132,8 @@ final class WebFixture implements AutoCloseable {
                     clock,
                     settings.maxSessions());
         });
+        api = new WebApi(
+                publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), registry, registry, List::of, clock);
         try {
             server = new WebServer(
                     loops,
@@ -139,14 +145,8 @@ final class WebFixture implements AutoCloseable {
                                             identity.privateKey().getBytes(US_ASCII)))
                             .build(),
                     settings.createPolicy(new AcceptedSecrets(List.of(MASTER_SECRET)), ExchangeHistory.ORIGINAL, clock),
-                    new WebApi(
-                            publicData,
-                            accounts,
-                            new ExchangeInfo("USDT", 50, 1_000),
-                            registry,
-                            registry,
-                            List::of,
-                            clock));
+                    memory,
+                    api);
         } catch (IOException exception) {
             throw new IllegalStateException(exception);
         }
@@ -181,6 +181,11 @@ final class WebFixture implements AutoCloseable {
 
     static String sign(String text) {
         return HexFormat.of().formatHex(KEY.sign(text.getBytes(UTF_8)));
+    }
+
+    /** Runs {@code action} on the shard, while the thread of the public streams is blocked. */
+    void runOnShardAtomically(Runnable action) {
+        api.getPublicData().runAction(_ -> runOnShard(action)).join();
     }
 
     void runOnShard(Runnable action) {

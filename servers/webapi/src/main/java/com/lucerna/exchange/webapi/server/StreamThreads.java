@@ -1,0 +1,39 @@
+package com.lucerna.exchange.webapi.server;
+
+import com.lucerna.exchange.transport.Processors;
+import com.lucerna.exchange.transport.netty.EventLoops;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The threads that own the connections which may take market streams. They leave half of the cores to the orders. */
+final class StreamThreads implements AutoCloseable {
+    private static final int MAX_THREAD_COUNT = 8;
+
+    private final EventLoopGroup loops =
+            EventLoops.createLoops("web-streams", Math.min(Math.ceilDiv(Processors.COUNT, 2), MAX_THREAD_COUNT));
+    private final Map<EventExecutor, StreamWriter> writersByLoop = new HashMap<>();
+
+    StreamThreads() {
+        loops.forEach(loop -> writersByLoop.put(loop, new StreamWriter(loop)));
+    }
+
+    ChannelFuture registerChannel(Channel channel) {
+        return loops.register(channel);
+    }
+
+    /** Returns null if none of these threads owns {@code channel}. */
+    @Nullable
+    StreamWriter findWriter(Channel channel) {
+        return writersByLoop.get(channel.eventLoop());
+    }
+
+    @Override
+    public void close() {
+        EventLoops.stopLoops(loops);
+    }
+}
