@@ -18,19 +18,17 @@ import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.netty.EventLoops;
+import com.lucerna.exchange.webapi.account.AccountContext;
 import com.lucerna.exchange.webapi.account.AccountSessions;
-import com.lucerna.exchange.webapi.account.FeedGroups;
-import com.lucerna.exchange.webapi.account.UserStream;
+import com.lucerna.exchange.webapi.account.AccountTable;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
-import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import com.lucerna.exchange.webapi.server.WebApi;
 import com.lucerna.exchange.webapi.server.WebServer;
 import com.lucerna.exchange.webapi.server.WebSettings;
 import com.lucerna.exchange.webapi.server.WebWarmUp;
-import com.lucerna.exchange.webapi.session.RulesCheck;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -87,21 +85,15 @@ public final class WebApiExtension implements GatewayExtension {
                 (group, _) -> new PublicData(group, observerOptions, memory, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, (group, _) -> {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
-            var catalog = new MarketCatalog(observer);
-            var rules = new RulesCheck(observer);
-            var feedGroups = new FeedGroups();
+            var context = new AccountContext(
+                    AccountContext.Shared.createShared(memory, 1, settings.quoteAsset(), clock), group, observer);
             return new AccountSessions(
-                    catalog,
-                    key -> new WebAccount(
-                            group,
-                            optionsFactory.apply(key),
-                            new UserStream(catalog, settings.quoteAsset(), clock),
-                            feedGroups,
-                            rules,
-                            clock),
-                    // A step of the wall clock must not make sessions idle.
-                    () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-                    settings.maxSessions());
+                    context.catalog,
+                    new AccountTable(
+                            key -> new WebAccount(context, optionsFactory.apply(key)),
+                            // A step of the wall clock must not make sessions idle.
+                            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+                            settings.maxSessions()));
         });
         stopActions.push(publicData::close);
         stopActions.push(accounts::close);

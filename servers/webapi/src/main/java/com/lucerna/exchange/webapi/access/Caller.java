@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peer of one connection, and the limits that apply to it. They count it under its address until one of its API
@@ -48,6 +49,10 @@ public final class Caller {
     /** Of the key by which the connection spends an owner's budgets. */
     private BooleanSupplier isSessionOpen = () -> true;
 
+    /** Spares a repeated call the lock of all keys' owners. */
+    private @Nullable BooleanSupplier lastAttachedSession;
+
+    private int lastAttachedKeyId;
     private boolean hasOwnerBudget;
     private boolean hasKey;
     private int freeSignatureCheckCount = FREE_SIGNATURE_CHECK_COUNT;
@@ -164,7 +169,11 @@ public final class Caller {
         if (ownerId == 0) {
             return;
         }
-        policy.keyOwners().addKey(keyId, ownerId, isOpen);
+        if (keyId != lastAttachedKeyId || !isOpen.equals(lastAttachedSession)) {
+            lastAttachedKeyId = keyId;
+            lastAttachedSession = isOpen;
+            policy.keyOwners().addKey(keyId, ownerId, isOpen);
+        }
         if (!(source instanceof OwnerSource)) {
             source = new OwnerSource(ownerId);
             isSessionOpen = isOpen;

@@ -12,6 +12,7 @@ import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.FeedMonitor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -24,8 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class AccountFeed implements SessionListener {
     final AsyncSession session;
 
-    /** Connections read it on their own threads, and may outlive this feed. */
-    final AtomicBoolean isSessionOpen = new AtomicBoolean(true);
+    /** Connections call it on their own threads, and may outlive this feed. */
+    final BooleanSupplier sessionOpenCheck;
+
+    /** Runs after the login, the session's end, and each change of the number of streams. */
+    Runnable stateListener = () -> {};
+
+    private final AtomicBoolean isSessionOpen = new AtomicBoolean(true);
+    private final int keyId;
 
     private final UserStream stream;
     private final IntConsumer listenKeyListener;
@@ -34,6 +41,8 @@ final class AccountFeed implements SessionListener {
     private FeedMonitor monitor = new FeedMonitor();
     private boolean isSubscribed;
     private boolean isRejected;
+    private boolean isCheckScheduled;
+    private int checkCount;
     private int startingStreamCount;
     private byte scopes;
 
@@ -46,10 +55,11 @@ final class AccountFeed implements SessionListener {
         this.listenKeyListener = listenKeyListener;
         this.stream = stream;
         this.groups = groups;
+        keyId = options.apiKey().keyId();
+        sessionOpenCheck = isSessionOpen::get;
         session = new AsyncSession(group, options, this);
         stream.accountUpdates.setScheduler((action, delayMs) -> session.scheduleTask(delayMs, action));
-        session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
-        checkMargins();
+        stream.getSubscribers().setCountListener(this::handleStreamCount);
     }
 
     /** Completes once the subscription runs. A rejected one is tried again, because the account's budget may have been spent. */
@@ -102,6 +112,7 @@ final class AccountFeed implements SessionListener {
             groups.leaveGroup(feedGroup);
             feedGroup = null;
         }
+        stateListener.run();
     }
 
     private void subscribeToEvents() {
@@ -134,15 +145,28 @@ final class AccountFeed implements SessionListener {
         isSubscribed = value;
     }
 
-    private void checkMargins() {
-        session.scheduleTask(MarginCallMonitor.CHECK_PERIOD_MS, this::checkMargins);
-        stream.marginCalls.checkMargins(session);
+    private void handleStreamCount() {
+        if (feedGroup != null) {
+            feedGroup.budgets.setStreamCount(feedGroup.accountId, keyId, getStreamCount());
+        }
+        scheduleCheck();
+        stateListener.run();
     }
 
-    private void checkStall() {
-        session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
-        unsubscribeIfRedundant();
-        if (!stream.getSubscribers().isEmpty() && monitor.checkStall()) {
+    /** A key without a stream has no timer. */
+    private void scheduleCheck() {
+        if (!isCheckScheduled && getStreamCount() > 0) {
+            isCheckScheduled = true;
+            session.scheduleTask(MarginCallMonitor.CHECK_PERIOD_MS, this::checkStreams);
+        }
+    }
+
+    private void checkStreams() {
+        isCheckScheduled = false;
+        scheduleCheck();
+        stream.marginCalls.checkMargins(session);
+        boolean isStallCheckDue = ++checkCount % (FeedMonitor.CHECK_PERIOD_MS / MarginCallMonitor.CHECK_PERIOD_MS) == 0;
+        if (getStreamCount() > 0 && isStallCheckDue && monitor.checkStall()) {
             stream.interruptStreams("the account's events have stalled at this gateway");
             subscribeToEvents();
         }
@@ -154,8 +178,10 @@ final class AccountFeed implements SessionListener {
         if (feedGroup == null) {
             FeedGroups.Group group = groups.joinGroup(reply.accountId(), reply.ownerId());
             feedGroup = group;
-            stream.closedOrders = group.closedOrders;
-            stream.getSubscribers().shareBudget(group.budgets.copies(), () -> group.countFreeCopies(this));
+            stream.accountId = group.accountId;
+            stream.getSubscribers()
+                    .shareBudget(group.budgets.copies, () -> group.budgets.countFreeCopies(group.accountId, keyId));
+            stateListener.run();
         }
         feedGroup.budgets.setRateLimit(reply.requestsPerSecond());
     }
@@ -181,6 +207,7 @@ final class AccountFeed implements SessionListener {
     @Override
     public void onStreamHeartbeat(FeedKind feed, int marketId) {
         monitor.recordProgress();
+        unsubscribeIfRedundant();
     }
 
     @Override

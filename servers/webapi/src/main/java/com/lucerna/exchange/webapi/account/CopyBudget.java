@@ -1,6 +1,6 @@
 package com.lucerna.exchange.webapi.account;
 
-/** The copies of events that an owner's user data streams may get beyond the free ones of each account. */
+/** The copies of events that an owner's user data streams may get beyond the free ones of each account. Thread-safe. */
 final class CopyBudget {
     static final int COPIES_PER_MS = 2;
     static final int MAX_COPY_COUNT = 20_000;
@@ -12,7 +12,7 @@ final class CopyBudget {
     private long refillTimeMs;
 
     /** Takes up to {@code requestedCount} copies, and returns their number. */
-    int acquireCopies(int requestedCount, boolean needsFormatting, long nowMs) {
+    synchronized int acquireCopies(int requestedCount, boolean needsFormatting, long nowMs) {
         copyCount = Math.min(MAX_COPY_COUNT, copyCount + Math.max(0, nowMs - refillTimeMs) * COPIES_PER_MS);
         refillTimeMs = nowMs;
         int reservedCount = needsFormatting ? MAX_COPY_COUNT - MAX_FORMATTED_COPY_COUNT : 0;

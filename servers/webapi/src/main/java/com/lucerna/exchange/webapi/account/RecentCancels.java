@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.account;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -11,19 +10,14 @@ import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.call.ReceiveWindow;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.EpochClock;
 
 /** Submits the cancels of one key, so that a client that resends a call after a timeout gets its first attempt's success. */
 public final class RecentCancels {
-    /** Exceeds the receive window of a call plus the lifetime of its command. */
-    private static final long RETENTION_MS = 12_000;
 
     /** One order of one signed call. */
     public record CancelKey(
@@ -38,14 +32,14 @@ public final class RecentCancels {
         }
     }
 
-    private record Success(CommandResult result, long timeMs) {}
-
-    private final SequencedMap<CancelKey, Success> successes = new LinkedHashMap<>();
-    private final LongHashSet cancelledOrderIds = new LongHashSet();
+    private final int keyId;
+    private final CancelSuccesses successes;
     private final Map<CancelKey, Integer> pendingCountsByKey = new HashMap<>();
     private final EpochClock clock;
 
-    RecentCancels(EpochClock clock) {
+    RecentCancels(int keyId, CancelSuccesses successes, EpochClock clock) {
+        this.keyId = keyId;
+        this.successes = successes;
         this.clock = clock;
     }
 
@@ -78,9 +72,7 @@ public final class RecentCancels {
         return outcome.whenComplete((result, failure) -> {
             pendingCountsByKey.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
             if (failure == null && result.isOk()) {
-                removeExpiredEntries();
-                successes.putLast(key, new Success(result, clock.time()));
-                cancelledOrderIds.add(result.orderId());
+                successes.addSuccess(keyId, key, result);
             } else if (failure != null
                     && (failure.getCause() == null ? failure : failure.getCause())
                             instanceof ExchangeException.OutcomeUnknown unknown) {
@@ -91,9 +83,9 @@ public final class RecentCancels {
 
     /** The failure of one attempt is not that of the call if another has succeeded or still may. */
     private CompletableFuture<CommandResult> resolveFailure(CancelKey key, Throwable failure) {
-        Success success = successes.get(key);
-        if (success != null) {
-            return CompletableFuture.completedFuture(success.result());
+        Optional<CommandResult> success = successes.findSuccess(keyId, key);
+        if (success.isPresent()) {
+            return CompletableFuture.completedFuture(success.get());
         }
         return CompletableFuture.failedFuture(
                 pendingCountsByKey.containsKey(key) ? ApiException.createUnknownOutcome() : failure);
@@ -102,42 +94,22 @@ public final class RecentCancels {
     /** The engine does not keep which call cancelled an order, so any that may have been this one counts. */
     private CompletableFuture<Optional<CommandResult>> findSuccess(
             CancelKey key, Supplier<CompletableFuture<Optional<OrderState>>> orderReader) {
-        Success success = successes.get(key);
-        if (success != null) {
-            return CompletableFuture.completedFuture(Optional.of(success.result()));
+        Optional<CommandResult> success = successes.findSuccess(keyId, key);
+        if (success.isPresent()) {
+            return CompletableFuture.completedFuture(success);
         }
         return orderReader
                 .get()
-                .thenApply(known -> Optional.ofNullable(successes.get(key))
-                        .map(Success::result)
+                .thenApply(known -> successes
+                        .findSuccess(keyId, key)
                         .or(() -> known.filter(order -> order.status() == OrderStatus.CANCELLED
                                         && order.reason() == OrderReason.CANCEL_REQUESTED
                                         && key.window().allowsExecutionAt(order.updateTimeMs())
-                                        && !cancelledOrderIds.contains(order.orderId()))
-                                .map(RecentCancels::createResult)));
-    }
-
-    private static CommandResult createResult(OrderState order) {
-        return new CommandResult(
-                0,
-                0,
-                ResultCode.OK,
-                order.status(),
-                order.orderId(),
-                order.filledLots(),
-                0,
-                order.filledNotional(),
-                order.updateTimeMs(),
-                order.reason(),
-                Flag.YES);
-    }
-
-    void removeExpiredEntries() {
-        long nowMs = clock.time();
-        while (!successes.isEmpty()
-                && Math.abs(nowMs - successes.firstEntry().getValue().timeMs()) > RETENTION_MS) {
-            cancelledOrderIds.remove(
-                    successes.pollFirstEntry().getValue().result().orderId());
-        }
+                                        && !successes.hasCancelled(order.orderId()))
+                                .map(order -> CancelSuccesses.createResult(
+                                        order.orderId(),
+                                        order.filledLots(),
+                                        order.filledNotional(),
+                                        order.updateTimeMs()))));
     }
 }

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -69,12 +68,16 @@ public final class UserStream {
             Map.entry("actualPrice", "ap"),
             Map.entry("actualQty", "aq"));
 
+    /** The events that may wait for a read of the markets. */
+    private static final int MAX_QUEUED_EVENT_COUNT = 1_000;
+
     final MarginCallMonitor marginCalls;
     final AccountUpdates accountUpdates;
 
     private final UserSubscribers subscribers;
     private final Long2ObjectHashMap<List<Fill>> fillsByOrder = new Long2ObjectHashMap<>();
     private final MarketCatalog catalog;
+    private final ClosedOrders closedOrders;
     private final String quoteAsset;
     private final EpochClock clock;
     /** Events are handled in order, each once its market is in the catalog. */
@@ -82,13 +85,16 @@ public final class UserStream {
 
     private long highestOrderId;
 
-    /** From the login on, the one that the account's keys share. */
-    ClosedOrders closedOrders = new ClosedOrders();
+    private int queuedEventCount;
 
-    public UserStream(MarketCatalog catalog, String quoteAsset, EpochClock clock) {
-        this.catalog = catalog;
-        this.quoteAsset = quoteAsset;
-        this.clock = clock;
+    /** From the login on. */
+    int accountId;
+
+    UserStream(AccountContext context) {
+        catalog = context.catalog;
+        closedOrders = context.closedOrders;
+        quoteAsset = context.quoteAsset;
+        clock = context.clock;
         subscribers = new UserSubscribers(clock);
         marginCalls = new MarginCallMonitor(catalog, subscribers, clock);
         accountUpdates =
@@ -97,10 +103,6 @@ public final class UserStream {
 
     public UserSubscribers getSubscribers() {
         return subscribers;
-    }
-
-    public Optional<OrderState> findClosedOrder(long orderId, String clientOrderId) {
-        return closedOrders.findOrder(orderId, clientOrderId);
     }
 
     /** Closes the streams, because they would miss events. */
@@ -112,6 +114,21 @@ public final class UserStream {
     }
 
     void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
+        if (templateId == OrderEventDecoder.TEMPLATE_ID) {
+            OrderEventDecoder order = Messages.wrapDecoder(new OrderEventDecoder(), buffer, offset);
+            if (order.status() == OrderStatus.CANCELLED || order.status() == OrderStatus.FILLED) {
+                closedOrders.addOrder(accountId, order, length);
+            }
+            if (subscribers.isEmpty() && queuedEventCount == 0) {
+                fillsByOrder.remove(order.orderId());
+                highestOrderId = Math.max(highestOrderId, order.orderId());
+                return;
+            }
+        }
+        if (queuedEventCount == MAX_QUEUED_EVENT_COUNT) {
+            interruptStreams("the gateway could not read the markets of the account's events in time");
+            return;
+        }
         var event = new UnsafeBuffer(new byte[length]);
         event.putBytes(0, buffer, offset, length);
         switch (templateId) {
@@ -136,6 +153,7 @@ public final class UserStream {
     }
 
     private void enqueueEvent(int marketId, Runnable handler) {
+        queuedEventCount++;
         lastEvent = lastEvent
                 .thenCompose(_ -> catalog.loadMarket(marketId))
                 .thenRun(handler)
@@ -143,7 +161,8 @@ public final class UserStream {
                     subscribers.closeAll(
                             ApiException.fromFailure(failure).toJson().toString());
                     return null;
-                });
+                })
+                .thenRun(() -> queuedEventCount--);
     }
 
     /** The engine reports an order's fills before the order itself, so they wait for its fields. */
@@ -161,6 +180,9 @@ public final class UserStream {
                     fill);
         }
         marginCalls.invalidateReading();
+        if (subscribers.isEmpty()) {
+            return;
+        }
         accountUpdates.addPosition(
                 fill.marketId(),
                 formatChangedPosition(
@@ -235,9 +257,6 @@ public final class UserStream {
         }
         if (order.triggerPriceTicks() != 0 && (isClosed || isNew || order.status() == OrderStatus.UNTRIGGERED)) {
             publish("ALGO_UPDATE", order.updateTimeMs(), "o", renameFields(OrderFormat.formatAlgoOrder(order, market)));
-        }
-        if (isClosed) {
-            closedOrders.addOrder(order);
         }
     }
 

@@ -18,7 +18,9 @@ public final class UserSubscribers {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final EpochClock clock;
     private CopyBudget copyBudget = new CopyBudget();
-    private IntSupplier freeCopyCounter = () -> FeedGroups.FREE_COPY_COUNT;
+    private IntSupplier freeCopyCounter = () -> OwnerBudgets.FREE_COPY_COUNT;
+
+    private Runnable countListener = () -> {};
 
     UserSubscribers(EpochClock clock) {
         this.clock = clock;
@@ -33,11 +35,24 @@ public final class UserSubscribers {
         }
         if (subscriber.isActive()) {
             subscribers.add(subscriber);
+            countListener.run();
         }
     }
 
     public void removeSubscriber(Subscriber subscriber) {
-        subscribers.remove(subscriber);
+        if (subscribers.remove(subscriber)) {
+            countListener.run();
+        }
+    }
+
+    private void closeNewest(String reason) {
+        subscribers.removeLast().close(reason);
+        countListener.run();
+    }
+
+    /** {@code listener} runs after each change of {@link #getCount}. */
+    void setCountListener(Runnable listener) {
+        countListener = listener;
     }
 
     void shareBudget(CopyBudget ownerBudget, IntSupplier accountFreeCopyCounter) {
@@ -61,7 +76,7 @@ public final class UserSubscribers {
                     + copyBudget.acquireCopies(
                             subscribers.size() - freeCount, /* needsFormatting= */ freeCount == 0, clock.time());
             while (subscribers.size() > copyCount) {
-                subscribers.removeLast().close("this owner has too many user data streams for its event rate");
+                closeNewest("this owner has too many user data streams for its event rate");
             }
         }
         subscribers.forEach(subscriber -> subscriber.send(json));
@@ -80,7 +95,7 @@ public final class UserSubscribers {
 
     public void closeAll(String reason) {
         while (!subscribers.isEmpty()) {
-            subscribers.removeLast().close(reason);
+            closeNewest(reason);
         }
     }
 }

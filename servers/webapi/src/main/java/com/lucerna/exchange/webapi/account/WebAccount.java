@@ -3,14 +3,13 @@ package com.lucerna.exchange.webapi.account;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.PublicKeyState;
-import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
-import com.lucerna.exchange.webapi.session.RulesCheck;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -39,34 +38,40 @@ public final class WebAccount {
 
     final CallTimeouts timeouts;
     private final AccountFeed feed;
-    private final RulesCheck rules;
+    private final AccountContext context;
 
     private @Nullable PublicKeyState publicKey;
 
-    // AccountSessions
+    // AccountTable
+
+    /** From the login on, also after the session's end. */
+    int ownerId;
 
     long createTimeMs;
     long lastUseMs;
     final AtomicInteger pendingCallCount = new AtomicInteger();
 
-    public WebAccount(
-            SessionGroup group,
-            SessionOptions options,
-            UserStream stream,
-            FeedGroups feedGroups,
-            RulesCheck rules,
-            EpochClock clock) {
-        this.timeouts = new CallTimeouts(group);
-        this.keyId = options.apiKey().keyId();
-        this.stream = stream;
-        this.clock = clock;
-        this.unknownPlacements = new UnknownPlacements(group);
-        this.recentCancels = new RecentCancels(clock);
-        this.feed = new AccountFeed(group, options, stream, feedGroups, this::advanceListenKey);
-        this.session = feed.session;
-        this.rules = rules;
-        this.listenKeyLease = new ListenKeyLease(session, timeouts, rules, stream.getSubscribers(), clock);
+    public WebAccount(AccountContext context, SessionOptions options) {
+        this.context = context;
+        timeouts = context.timeouts;
+        keyId = options.apiKey().keyId();
+        stream = new UserStream(context);
+        clock = context.clock;
+        unknownPlacements = new UnknownPlacements(context.group);
+        recentCancels = new RecentCancels(keyId, context.cancelSuccesses, clock);
+        feed = new AccountFeed(context.group, options, stream, context.feedGroups, this::advanceListenKey);
+        session = feed.session;
+        listenKeyLease = new ListenKeyLease(session, timeouts, context.rules, stream.getSubscribers(), clock);
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
+    }
+
+    /** {@code listener} runs after the login, the session's end, and each change of the number of streams. */
+    void setStateListener(Runnable listener) {
+        feed.stateListener = listener;
+    }
+
+    public MemoryBudget getMemory() {
+        return context.memory;
     }
 
     private void advanceListenKey(int generation) {
@@ -76,7 +81,6 @@ public final class WebAccount {
     /** Sends nothing unless the listen key's last known expiry has passed, or the owner's input has paused. */
     private void refreshState() {
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
-        recentCancels.removeExpiredEntries();
         listenKeyLease.checkStreams();
         FeedGroups.Group group = feed.findGroup();
         if (group != null && group.budgets.getInputBudget(feed.getScopes()).takePauseFlag()) {
@@ -91,7 +95,7 @@ public final class WebAccount {
             return CompletableFuture.failedFuture(
                     new ApiException(ApiException.BAD_API_KEY, "The exchange has ended the session of this API key."));
         }
-        return timeouts.limitWait(rules.checkRules().thenCompose(_ -> session.getFirstLogin()))
+        return timeouts.limitWait(context.rules.checkRules().thenCompose(_ -> session.getFirstLogin()))
                 .whenComplete((_, _) -> feed.subscribeIfUnrecorded());
     }
 
@@ -110,13 +114,13 @@ public final class WebAccount {
         FeedGroups.Group group = feed.findGroup();
         if (group != null) {
             attachListener(caller);
-            caller.attachInputBudget(group.budgets.getInputBudget(feed.getScopes()), feed.isSessionOpen::get);
+            caller.attachInputBudget(group.budgets.getInputBudget(feed.getScopes()), feed.sessionOpenCheck);
         }
     }
 
     /** Counts a connection under this key's owner, but not its input, because a listen key needs no secret. */
     public void attachListener(Caller caller) {
-        caller.attachOwner(keyId, getOwnerId(), feed.isSessionOpen::get);
+        caller.attachOwner(keyId, getOwnerId(), feed.sessionOpenCheck);
     }
 
     /** Returns the account whose budgets this key uses, or 0 unless it is logged in. */
@@ -171,15 +175,23 @@ public final class WebAccount {
         return CompletableFuture.allOf().thenCompose(_ -> call.get()).whenComplete((_, _) -> listPermits.release());
     }
 
+    /** Returns a recently closed order from its last event, if this key may read it. */
+    public Optional<OrderState> findClosedOrder(long orderId, String clientOrderId) {
+        return ScopesDecoder.read(feed.getScopes())
+                ? context.closedOrders.findOrder(stream.accountId, orderId, clientOrderId)
+                : Optional.empty();
+    }
+
     /** Returns an order that has just closed, from its last event, or nothing if that does not arrive in time. */
     public CompletableFuture<Optional<OrderState>> waitForClosedOrder(long orderId) {
         if (!feed.canReadClosedOrders()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return timeouts.limitWait(stream.closedOrders.waitForOrder(orderId)).handle((order, _) -> {
-            stream.closedOrders.stopWaiting(orderId);
-            return Optional.ofNullable(order);
-        });
+        return timeouts.limitWait(context.closedOrders.waitForOrder(stream.accountId, orderId))
+                .handle((order, _) -> {
+                    context.closedOrders.stopWaiting(orderId);
+                    return Optional.ofNullable(order);
+                });
     }
 
     /** Follows the description of a command that has taken effect, or gives {@code fallback} if its reads take too long. */

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.webapi.order;
 
-import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
@@ -49,7 +48,7 @@ public final class AlgoOrderEndpoints {
         return orders.listOrders(
                 account,
                 parameters,
-                AsyncSession::readOpenStops,
+                OpenOrderLists.PageQuery.STOPS,
                 order -> isUntriggered(order) && (algoId == 0 || order.orderId() == algoId),
                 OrderFormat::formatAlgoOrder);
     }

@@ -1,73 +1,87 @@
 package com.lucerna.exchange.webapi.order;
 
-import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.Queries;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.memory.MemoryBudget;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/**
- * Reads lists of open orders. A list and its reply take about 1 KB of heap for each order, so a gateway builds few long
- * ones at a time.
- */
+/** Reads a list of open orders page by page, within the gateway's memory budget. */
 final class OpenOrderLists {
-    private static final int MAX_SHORT_LIST_LENGTH = 10_000;
+    /** The heap that an order takes in a list and in its reply. */
+    private static final int ORDER_BYTES = 1_000;
 
     /** Twice an account's default limit of open orders. */
     private static final int MAX_LIST_LENGTH = 200_000;
 
-    private static final int MAX_LONG_LIST_COUNT = 2;
+    /** Encodes the query for a page of the orders of a market, or of all for {@code marketId} 0. */
+    interface PageQuery {
+        PageQuery ORDERS = (marketId, cursor) -> Queries.encodeOrdersQuery(marketId, Queries.MAX_PAGE_SIZE, cursor);
+        PageQuery STOPS = Queries::encodeStopsQuery;
 
-    /** Added to on the sessions' thread, and removed from on any. */
-    private final Set<Integer> keyIdsWithLongList = ConcurrentHashMap.newKeySet();
-
-    /** Reads the orders of a market, or of all for {@code marketId} 0, until it has more than {@code maxCount}. */
-    interface OrderReader {
-        CompletableFuture<List<OrderState>> readOrders(AsyncSession session, int marketId, int maxCount);
+        byte[] encodeQuery(int marketId, byte[] cursor);
     }
 
-    /** Passes the orders of {@code reader} to {@code handler}. */
-    <T> CompletableFuture<T> readOrders(
-            WebAccount account,
-            OrderReader reader,
-            int marketId,
-            Function<List<OrderState>, CompletableFuture<T>> handler) {
-        return reader.readOrders(account.session, marketId, MAX_SHORT_LIST_LENGTH)
-                .thenCompose(orders -> orders.size() <= MAX_SHORT_LIST_LENGTH
-                        ? handler.apply(orders)
-                        : readLongList(account, reader, marketId, handler));
+    private final List<OrderState> orders = new ArrayList<>();
+    private final WebAccount account;
+    private final PageQuery query;
+    private final int marketId;
+    private final MemoryBudget.Allocation allocation;
+    private long reservedBytes;
+
+    private OpenOrderLists(WebAccount account, PageQuery query, int marketId) {
+        this.account = account;
+        this.query = query;
+        this.marketId = marketId;
+        // After an eviction the next page fails.
+        allocation = account.getMemory().openAllocation(_ -> {});
     }
 
-    private <T> CompletableFuture<T> readLongList(
+    /** Passes the orders of {@code query} to {@code handler}. They count in the budget until its future completes. */
+    static <T> CompletableFuture<T> readOrders(
             WebAccount account,
-            OrderReader reader,
+            PageQuery query,
             int marketId,
             Function<List<OrderState>, CompletableFuture<T>> handler) {
-        if (keyIdsWithLongList.size() == MAX_LONG_LIST_COUNT || !keyIdsWithLongList.add(account.keyId)) {
-            throw new ApiException(
-                    ApiException.REFUSED,
-                    "A gateway builds one list of over " + MAX_SHORT_LIST_LENGTH
-                            + " orders at a time for each key, and " + MAX_LONG_LIST_COUNT
-                            + " in all. Repeat the call.");
-        }
-        return CompletableFuture.allOf()
-                .thenCompose(_ -> reader.readOrders(account.session, marketId, MAX_LIST_LENGTH))
-                .thenApply(OpenOrderLists::checkListLength)
+        var list = new OpenOrderLists(account, query, marketId);
+        return CompletableFuture.completedFuture(new byte[0])
+                .thenCompose(list::readPages)
                 .thenCompose(handler)
-                .whenComplete((_, _) -> keyIdsWithLongList.remove(account.keyId));
+                .whenComplete((_, _) -> {
+                    list.allocation.release(list.reservedBytes);
+                    list.allocation.close();
+                });
     }
 
-    private static List<OrderState> checkListLength(List<OrderState> orders) {
+    private CompletableFuture<List<OrderState>> readPages(byte[] cursor) {
+        return account.session
+                .read(
+                        query.encodeQuery(marketId, cursor),
+                        (buffer, offset) -> OrderState.decodePage(buffer, offset, orders))
+                .thenCompose(nextCursor -> {
+                    reserveOrders();
+                    return nextCursor.length == 0 ? CompletableFuture.completedFuture(orders) : readPages(nextCursor);
+                });
+    }
+
+    private void reserveOrders() {
         if (orders.size() > MAX_LIST_LENGTH) {
             throw new ApiException(
                     ApiException.BAD_PARAMETER,
                     "More than " + MAX_LIST_LENGTH
                             + " orders are open; name a symbol, or read them over the binary protocol.");
         }
-        return orders;
+        long requiredBytes = (long) orders.size() * ORDER_BYTES;
+        if (!allocation.tryReserve(requiredBytes - reservedBytes)) {
+            throw new ApiException(
+                    ApiException.REFUSED,
+                    "refused: the gateway has no memory for a list of " + orders.size()
+                            + " orders now; repeat the call, or name a symbol");
+        }
+        reservedBytes = requiredBytes;
     }
 }

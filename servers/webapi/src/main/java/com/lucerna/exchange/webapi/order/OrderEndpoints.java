@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.order;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
@@ -21,6 +20,7 @@ import com.lucerna.exchange.webapi.history.HistoryWindow;
 import com.lucerna.exchange.webapi.history.OrderAmendments;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
+import com.lucerna.exchange.webapi.order.OpenOrderLists.PageQuery;
 import com.lucerna.exchange.webapi.order.OrderParser.Dialect;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.HashMap;
@@ -40,7 +40,6 @@ import tools.jackson.databind.JsonNode;
 public final class OrderEndpoints {
     private static final int MAX_BATCH_LENGTH = 100;
 
-    private final OpenOrderLists openOrderLists = new OpenOrderLists();
     private final MarketCatalog catalog;
 
     public OrderEndpoints(MarketCatalog catalog) {
@@ -314,19 +313,19 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> listOpenOrders(WebAccount account, Parameters parameters) {
-        return listOrders(account, parameters, AsyncSession::readOpenOrders, _ -> true, OrderFormat::formatOrder);
+        return listOrders(account, parameters, PageQuery.ORDERS, _ -> true, OrderFormat::formatOrder);
     }
 
     /** The list may be long, so it is formatted on another thread. */
     CompletableFuture<JsonNode> listOrders(
             WebAccount account,
             Parameters parameters,
-            OpenOrderLists.OrderReader reader,
+            PageQuery query,
             Predicate<OrderState> filter,
             BiFunction<OrderState, Market, JsonNode> formatter) {
-        return account.limitLists(() -> openOrderLists.readOrders(
+        return account.limitLists(() -> OpenOrderLists.readOrders(
                 account,
-                reader,
+                query,
                 getMarketId(parameters),
                 orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
                         .thenCompose(_ -> {
@@ -339,8 +338,8 @@ public final class OrderEndpoints {
     }
 
     CompletableFuture<List<OrderState>> readStops(WebAccount account, Parameters parameters) {
-        return openOrderLists.readOrders(
-                account, AsyncSession::readOpenStops, getMarketId(parameters), CompletableFuture::completedFuture);
+        return OpenOrderLists.readOrders(
+                account, PageQuery.STOPS, getMarketId(parameters), CompletableFuture::completedFuture);
     }
 
     int getMarketId(Parameters parameters) {
@@ -389,8 +388,7 @@ public final class OrderEndpoints {
             WebAccount account, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
         return HistoryWindow.findClosedOrder(account.session, marketId, orderId, clientOrderId, filter)
                 .exceptionallyCompose(failure -> {
-                    Optional<OrderState> cached = account.stream
-                            .findClosedOrder(orderId, clientOrderId)
+                    Optional<OrderState> cached = account.findClosedOrder(orderId, clientOrderId)
                             .filter(order -> orderId != 0 || filter.test(order));
                     if (cached.isPresent() && orderId != 0) {
                         return completedFuture(cached);

@@ -83,8 +83,8 @@ final class OrderTargets {
                 () -> account.limitDescription(
                         account.session
                                 .readOrder(key.orderId(), key.clientOrderId())
-                                .thenApply(known -> known.or(() ->
-                                                account.stream.findClosedOrder(key.orderId(), key.clientOrderId()))
+                                .thenApply(known -> known.or(
+                                                () -> account.findClosedOrder(key.orderId(), key.clientOrderId()))
                                         .filter(filter)),
                         Optional.empty()));
     }

@@ -63,6 +63,18 @@ class MemoryBoundTest {
     }
 
     @Test
+    void refusesAListOfOrdersThatExceedsTheBudget() throws Exception {
+        for (int index = 0; index < 2 * FREE_BYTES / 1_000; index++) {
+            fixture.shard.orders.addOrder(1, "", 5, 0);
+        }
+        fillBudget();
+
+        TestConnection.Response response = trader.call(fixture.signRequest("GET", "v1/openOrders", "symbol=M1"));
+
+        assertThat(response.body().toString()).contains("-1008", "no memory for a list");
+    }
+
+    @Test
     void chargesAnIncompleteRequest() throws Exception {
         fixture.connect().sendRequests("GET /" + "a".repeat(60_000));
 

@@ -105,6 +105,24 @@ class OwnerBudgetTest {
     }
 
     @Test
+    void aNewKeyReplacesTheLeastRecentlyUsedIdleOne() throws Exception {
+        TestConnection stream = openStream(200);
+        for (int keyId : List.of(300, 400, 500, 300, 600)) {
+            logIn(connection, keyId);
+        }
+
+        for (int keyId : List.of(300, 500, 600)) {
+            logIn(connection, keyId);
+        }
+
+        assertThat(fixture.sessionCount).hasValue(MAX_SESSIONS + 1);
+        logIn(connection, 400);
+        assertThat(fixture.sessionCount).hasValue(MAX_SESSIONS + 2);
+        fixture.runOnShard(fixture.shard::publishToAccountSubscribers);
+        assertThat(stream.readMessage().get("e").asString()).isEqualTo("ACCOUNT_UPDATE");
+    }
+
+    @Test
     void aCancelGetsASessionWhileOtherOwnersStreamOnAll() throws Exception {
         for (int accountId = 2; accountId < 2 + MAX_SESSIONS; accountId++) {
             openStream(100 * accountId);

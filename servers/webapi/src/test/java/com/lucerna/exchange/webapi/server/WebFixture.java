@@ -21,15 +21,13 @@ import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import com.lucerna.exchange.transport.local.InProcessNetwork;
 import com.lucerna.exchange.transport.netty.EventLoops;
+import com.lucerna.exchange.webapi.account.AccountContext;
 import com.lucerna.exchange.webapi.account.AccountSessions;
-import com.lucerna.exchange.webapi.account.FeedGroups;
-import com.lucerna.exchange.webapi.account.UserStream;
+import com.lucerna.exchange.webapi.account.AccountTable;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
-import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.memory.MemoryBudget;
-import com.lucerna.exchange.webapi.session.RulesCheck;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -114,23 +112,17 @@ final class WebFixture implements AutoCloseable {
                 (group, _) -> new PublicData(group, observerOptions, memory, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, (group, _) -> {
             var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
-            var catalog = new MarketCatalog(observer);
-            var rules = new RulesCheck(observer);
-            var feedGroups = new FeedGroups();
+            var context =
+                    new AccountContext(AccountContext.Shared.createShared(memory, 1, "USDT", clock), group, observer);
             return new AccountSessions(
-                    catalog,
-                    key -> {
-                        sessionCount.incrementAndGet();
-                        return new WebAccount(
-                                group,
-                                SessionOptions.createDefault(List.of(address), key),
-                                new UserStream(catalog, "USDT", clock),
-                                feedGroups,
-                                rules,
-                                clock);
-                    },
-                    clock,
-                    settings.maxSessions());
+                    context.catalog,
+                    new AccountTable(
+                            key -> {
+                                sessionCount.incrementAndGet();
+                                return new WebAccount(context, SessionOptions.createDefault(List.of(address), key));
+                            },
+                            clock,
+                            settings.maxSessions()));
         });
         api = new WebApi(
                 publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), registry, registry, List::of, clock);
