@@ -1,8 +1,6 @@
 package com.lucerna.exchange.webapi;
 
 import com.lucerna.exchange.affinity.CpuRequest;
-import com.lucerna.exchange.client.AsyncSession;
-import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.AuthorityTrustManager;
@@ -19,9 +17,8 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.netty.EventLoops;
 import com.lucerna.exchange.webapi.account.AccountContext;
-import com.lucerna.exchange.webapi.account.AccountSessions;
-import com.lucerna.exchange.webapi.account.AccountTable;
-import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.account.CallThreads;
+import com.lucerna.exchange.webapi.account.OwnerTable;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.memory.MemoryBudget;
@@ -77,24 +74,25 @@ public final class WebApiExtension implements GatewayExtension {
                 List.of(MARKET_DATA_ADDRESS), ApiKey.derive(newestSecret, Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;
         MemoryBudget memory = createMemoryBudget(metrics);
-        EventLoopGroup connectionLoops =
+        EventLoopGroup callLoops =
                 addLoops(EventLoops.createPollingLoops("web", settings.threadCount(), CpuRequest::forAuxiliaryServer));
+        EventLoopGroup connectionLoops =
+                addLoops(EventLoops.createLoops("web-handshake", settings.computeHandshakeThreadCount()));
         var publicData = new SessionExecutor<>(
                 addLoops(EventLoops.createLoops("web-public", 1)).next(),
                 networkFactory,
                 (group, _) -> new PublicData(group, observerOptions, memory, settings.maxStreams(), clock));
-        var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, (group, _) -> {
-            var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
-            var context = new AccountContext(
-                    AccountContext.Shared.createShared(memory, 1, settings.quoteAsset(), clock), group, observer);
-            return new AccountSessions(
-                    context.catalog,
-                    new AccountTable(
-                            key -> new WebAccount(context, optionsFactory.apply(key)),
-                            // A step of the wall clock must not make sessions idle.
-                            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-                            settings.maxSessions()));
-        });
+        var accounts = new CallThreads(
+                callLoops,
+                networkFactory,
+                new AccountContext.Shared(
+                        new OwnerTable(), memory, settings.threadCount(), settings.quoteAsset(), clock),
+                new CallThreads.Sessions(
+                        observerOptions,
+                        optionsFactory,
+                        // A step of the wall clock must not make sessions idle.
+                        () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+                        settings.maxSessions()));
         stopActions.push(publicData::close);
         stopActions.push(accounts::close);
         var info = new ExchangeInfo(
@@ -134,7 +132,7 @@ public final class WebApiExtension implements GatewayExtension {
         var exchangeMetrics = new ExchangeMetrics(metrics);
         connectionLoops.scheduleWithFixedDelay(
                 () -> {
-                    accounts.runAction(AccountSessions::closeIdleAccounts);
+                    accounts.closeIdleAccounts();
                     publicData.submitTask(exchangeMetrics::refresh);
                 },
                 MAINTENANCE_PERIOD_MS,

@@ -42,7 +42,7 @@ public final class Caller {
     private final Authenticator authenticator;
     private final InputGate input;
     private final Map<Integer, CallSequencer> sequencersByKeyId = new HashMap<>();
-    private final CallSequencer listenKeySequencer = new CallSequencer();
+    private final Map<Integer, CallSequencer> listenKeySequencersByKeyId = new HashMap<>();
     private final Object address;
     private volatile Object source;
 
@@ -90,8 +90,8 @@ public final class Caller {
         return sequencersByKeyId.computeIfAbsent(key.keyId(), _ -> new CallSequencer());
     }
 
-    public CallSequencer getListenKeySequencer() {
-        return listenKeySequencer;
+    public CallSequencer getListenKeySequencer(ApiKey key) {
+        return listenKeySequencersByKeyId.computeIfAbsent(key.keyId(), _ -> new CallSequencer());
     }
 
     public long getHistoryId() {

@@ -14,7 +14,7 @@ public final class AccountSessions {
     private final MarketCatalog catalog;
     private final AccountTable accounts;
 
-    public AccountSessions(MarketCatalog catalog, AccountTable accounts) {
+    AccountSessions(MarketCatalog catalog, AccountTable accounts) {
         this.catalog = catalog;
         this.accounts = accounts;
     }
@@ -99,7 +99,7 @@ public final class AccountSessions {
         return account.waitForLogin().thenCompose(_ -> prefetch);
     }
 
-    public void closeIdleAccounts() {
+    void closeIdleAccounts() {
         accounts.closeIdleAccounts();
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * owner that has the most. Logins and calls in flight may exceed the limit for a while, so that they do not replace each other. No
  * operation scans the sessions.
  */
-public final class AccountTable {
+final class AccountTable {
     private static final long IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(5);
 
     /** Each login is a log entry, so the calls with a revoked key share its failure for this long. */
@@ -48,7 +48,7 @@ public final class AccountTable {
     private final EpochClock clock;
     private final int maxSessions;
 
-    public AccountTable(Function<ApiKey, WebAccount> accountFactory, EpochClock clock, int maxSessions) {
+    AccountTable(Function<ApiKey, WebAccount> accountFactory, EpochClock clock, int maxSessions) {
         this.accountFactory = accountFactory;
         this.clock = clock;
         this.maxSessions = maxSessions;

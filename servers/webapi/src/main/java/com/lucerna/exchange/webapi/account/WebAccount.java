@@ -51,7 +51,7 @@ public final class WebAccount {
     long lastUseMs;
     final AtomicInteger pendingCallCount = new AtomicInteger();
 
-    public WebAccount(AccountContext context, SessionOptions options) {
+    WebAccount(AccountContext context, SessionOptions options) {
         this.context = context;
         timeouts = context.timeouts;
         keyId = options.apiKey().keyId();

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.access.ListenKey;
 import com.lucerna.exchange.webapi.account.UserSubscribers;
@@ -131,7 +132,7 @@ final class ConnectionStreams {
 
     private CompletableFuture<Void> startUserStream(String listenKey, NamedStream stream) {
         ListenKey key = caller.authenticateListener(listenKey);
-        return api.getAccounts()
+        return api.selectAccounts(key.apiKey().keyId())
                 .submitTask(sessions -> sessions.startCall(
                         key.apiKey(),
                         "",
@@ -162,7 +163,7 @@ final class ConnectionStreams {
             stream.cursorRemover.run();
             connection.getMemory().release(stream.getReservedBytes());
             if (StreamUrl.isListenKey(name)) {
-                api.getAccounts().runAction(_ -> stream.leaveUserStream());
+                api.selectAccounts(ApiKey.parseKeyId(name)).runAction(_ -> stream.leaveUserStream());
             } else {
                 api.getPublicData().runAction(data -> data.getStreams().removeSubscriber(stream));
             }

@@ -48,6 +48,10 @@ final class PendingCalls {
         return new Call(reservedBytes);
     }
 
+    boolean isEmpty() {
+        return callCount == 0;
+    }
+
     final class Call {
         private long reservedBytes;
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 /** Answers the HTTP requests of one connection, in order. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    static final String API_KEY_HEADER = "X-MBX-APIKEY";
     private static final int MAX_PIPELINED_REQUESTS = 256;
     private static final String SIGNATURE_PREFIX = "signature=";
 
@@ -99,7 +100,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
             preflight
                     .headers()
                     .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "*")
-                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "X-MBX-APIKEY");
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, API_KEY_HEADER);
             return CompletableFuture.completedFuture(preflight);
         }
         return api.handleCall(call, caller)
@@ -119,7 +120,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         return new ApiCall(
                 request.method().name() + " " + uri.path(),
                 new Parameters(values),
-                request.headers().get("X-MBX-APIKEY", ""),
+                request.headers().get(API_KEY_HEADER, ""),
                 SignedForms.listSpellings(removeSignature(query) + removeSignature(body)));
     }
 

@@ -34,13 +34,16 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
             // A client must await the reply to its upgrade request.
             ReferenceCountUtil.release(message);
             context.close();
-        } else if (!(message instanceof FullHttpRequest request
-                && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true))) {
+        } else if (!(message instanceof FullHttpRequest request && isUpgradeRequest(request))) {
             context.fireChannelRead(message);
         } else {
             isMoving = true;
             restHandler.getLastResponse().thenRun(() -> selectThread(context, request));
         }
+    }
+
+    static boolean isUpgradeRequest(FullHttpRequest request) {
+        return request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
     }
 
     private void selectThread(ChannelHandlerContext context, FullHttpRequest request) {

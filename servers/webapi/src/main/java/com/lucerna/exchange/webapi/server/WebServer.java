@@ -44,7 +44,7 @@ public final class WebServer implements AutoCloseable {
 
         Channel listener = ServerChannels.bindServerWithoutOutputLimit(
                 acceptLoops, eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
-                    // A handshake runs on the thread of the established connections.
+                    // A handshake runs on a thread that also carries public calls, and the first call of each key.
                     if (policy.newConnections().tryAcquire(source, 1)) {
                         addHandlers(
                                 new ConnectionOutput(channel, memory), tls, api, new Caller(policy, channel, source));
@@ -88,6 +88,10 @@ public final class WebServer implements AutoCloseable {
                         // After the aggregator, so that a request that trickles in does not count as activity.
                         new IdleStateHandler(IdleCloser.TIMEOUT_S, 0, 0),
                         new IdleCloser(output),
+                        new ThreadAffinity(
+                                keyId -> api.selectAccounts(keyId).getLoop(),
+                                caller.getInput(),
+                                () -> restHandler.getLastResponse().isDone() && webSocketHandler.isIdle()),
                         new UpgradeHandler(streamThreads, restHandler, webSocketHandler),
                         restHandler,
                         webSocketHandler);

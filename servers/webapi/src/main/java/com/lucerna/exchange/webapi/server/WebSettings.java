@@ -14,6 +14,7 @@ import org.agrona.concurrent.EpochClock;
  * The {@code [web]} table of the settings file.
  *
  * @param quoteAsset the name of the currency of all prices and balances
+ * @param threadCount the threads for the calls of API keys
  * @param maxSessions the most API keys in use at once
  * @param connectionsPerSecond the most TLS handshakes that start in a second
  * @param maxStreams the market streams of all connections together
@@ -34,6 +35,9 @@ public record WebSettings(
     /** For each owner, so that others cannot block its cancels. */
     private static final int GUARANTEED_SIGNATURE_CHECKS_PER_SECOND = 10;
 
+    /** A handshake takes about 0.7 ms. */
+    private static final int HANDSHAKES_PER_THREAD_SECOND = 1_000;
+
     public static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1_000, 3_000, 1_000, 200_000, 2_000);
 
     public WebSettings {
@@ -45,6 +49,11 @@ public record WebSettings(
         ConfigChecks.checkRange("connections_per_second", connectionsPerSecond, 40, 1 << 20);
         ConfigChecks.checkRange("max_streams", maxStreams, 1, 1 << 24);
         ConfigChecks.checkRange("anonymous_calls_per_second", anonymousCallsPerSecond, 100, 1 << 20);
+    }
+
+    /** Returns the number of threads for TLS handshakes and the connections without a key. */
+    public int computeHandshakeThreadCount() {
+        return Math.min(threadCount, Math.ceilDiv(connectionsPerSecond, HANDSHAKES_PER_THREAD_SECOND));
     }
 
     public Caller.Policy createPolicy(AcceptedSecrets masterSecrets, ExchangeHistory history, EpochClock clock) {

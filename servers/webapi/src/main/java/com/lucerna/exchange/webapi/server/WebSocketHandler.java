@@ -66,6 +66,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         return streams.addStreams(names);
     }
 
+    boolean isIdle() {
+        return pendingCalls.isEmpty();
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
         if (!(frame instanceof TextWebSocketFrame textFrame)) {

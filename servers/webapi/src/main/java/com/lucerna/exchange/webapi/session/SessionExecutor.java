@@ -47,6 +47,10 @@ public final class SessionExecutor<S> implements AutoCloseable {
         loop.scheduleWithFixedDelay(pollTask, 0, TIMER_RESOLUTION_MS, TimeUnit.MILLISECONDS);
     }
 
+    public EventLoop getLoop() {
+        return loop;
+    }
+
     /** Returns the state, for wiring. Only tasks may use it. */
     public S getState() {
         return state;

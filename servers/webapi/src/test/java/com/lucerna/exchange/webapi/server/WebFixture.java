@@ -3,8 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lucerna.exchange.client.AsyncSession;
-import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.AuthorityTrustManager;
@@ -22,13 +20,13 @@ import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import com.lucerna.exchange.transport.local.InProcessNetwork;
 import com.lucerna.exchange.transport.netty.EventLoops;
 import com.lucerna.exchange.webapi.account.AccountContext;
-import com.lucerna.exchange.webapi.account.AccountSessions;
-import com.lucerna.exchange.webapi.account.AccountTable;
-import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.account.CallThreads;
+import com.lucerna.exchange.webapi.account.OwnerTable;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
@@ -82,6 +80,7 @@ final class WebFixture implements AutoCloseable {
 
     private final WebApi api;
     private final EventLoopGroup loops = EventLoops.createLoops("web-test", 1);
+    private final EventLoopGroup callLoops;
     private final List<AutoCloseable> resources = new ArrayList<>();
 
     WebFixture() {
@@ -110,20 +109,19 @@ final class WebFixture implements AutoCloseable {
                 loops.next(),
                 network::createClientNetwork,
                 (group, _) -> new PublicData(group, observerOptions, memory, settings.maxStreams(), clock));
-        var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, (group, _) -> {
-            var observer = new AsyncSession(group, observerOptions, new SessionListener() {});
-            var context =
-                    new AccountContext(AccountContext.Shared.createShared(memory, 1, "USDT", clock), group, observer);
-            return new AccountSessions(
-                    context.catalog,
-                    new AccountTable(
-                            key -> {
-                                sessionCount.incrementAndGet();
-                                return new WebAccount(context, SessionOptions.createDefault(List.of(address), key));
-                            },
-                            clock,
-                            settings.maxSessions()));
-        });
+        callLoops = EventLoops.createLoops("web-test-calls", settings.threadCount());
+        var accounts = new CallThreads(
+                callLoops,
+                network::createClientNetwork,
+                new AccountContext.Shared(new OwnerTable(), memory, settings.threadCount(), "USDT", clock),
+                new CallThreads.Sessions(
+                        observerOptions,
+                        key -> {
+                            sessionCount.incrementAndGet();
+                            return SessionOptions.createDefault(List.of(address), key);
+                        },
+                        clock,
+                        settings.maxSessions()));
         api = new WebApi(
                 publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), registry, registry, List::of, clock);
         try {
@@ -160,6 +158,16 @@ final class WebFixture implements AutoCloseable {
         return connection;
     }
 
+    /** Returns the thread that has the session of {@code keyId}. */
+    EventLoop findCallLoop(int keyId) {
+        return api.selectAccounts(keyId).getLoop();
+    }
+
+    /** Returns the threads of the connections that have not moved to a key's. */
+    EventLoopGroup getHandshakeLoops() {
+        return loops;
+    }
+
     String signRequest(String method, String path, String parameters) {
         return signRequest(KEY, method, path, parameters);
     }
@@ -188,5 +196,6 @@ final class WebFixture implements AutoCloseable {
     public void close() {
         CloseHelper.closeAll(resources.reversed());
         EventLoops.stopLoops(loops);
+        EventLoops.stopLoops(callLoops);
     }
 }
