@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.service;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The progress of a {@link SnapshotService}. An epoch of 0 means none.
@@ -39,6 +40,7 @@ public record SnapshotStatus(
     public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, List.of());
 
     public SnapshotStatus {
-        damagedFiles = List.copyOf(damagedFiles);
+        // The commands must read the report of a release that is too old, to refuse it clearly.
+        damagedFiles = List.copyOf(Objects.requireNonNullElse(damagedFiles, List.of()));
     }
 }
