@@ -28,4 +28,4 @@ They have not run under such changes on real processes.
 **Deferred stops keep work pending without end.** True, and by reading it loses nothing. Each report starts a round of one batch for every 32 deferred stops, so enough of them fill the time between reports.
 The slices are bounded, other holders' retries take turns with them, and the leader logs an empty batch only while it has no input and few batches outstanding. So the log grows no faster than under a steady flow of orders. That rate was not measured.
 
-**Removals of tied and reduce-only orders have no budget.** [Confirmed, and open](bugs/r6-engine-lead-08-trimming-has-no-budget.md).
+**Removals of tied and reduce-only orders have no budget.** [Confirmed, and fixed](bugs/r6-engine-lead-08-trimming-has-no-budget.md).

@@ -131,6 +131,12 @@
     <field name="gatewayMask" id="1" type="Bytes32"/>
     <field name="durationMs" id="2" type="int32"/>
   </sbe:message>
+  <!-- Logged by the leader, before the gateways' inputs, while the engine has pending work. It applies to the rest of its batch. A
+       budget that is not positive selects its default. -->
+  <sbe:message name="WorkBudgetInput" id="114" sinceVersion="6">
+    <field name="outputBudget" id="1" type="int32" description="The outputs after which a part of the batch defers work, at most 32,768"/>
+    <field name="sliceBudget" id="2" type="int32" description="The budget of the risk scan during a gain hold, at most 65,536"/>
+  </sbe:message>
   <!-- connectionNumber is the highest that the session has seen. -->
   <sbe:message name="LoginOutput" id="120">
     <field name="loginId" id="1" type="int64"/>

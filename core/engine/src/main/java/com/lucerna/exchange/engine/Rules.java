@@ -344,6 +344,21 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
+    /** Reduce-only orders have a budget of match steps of their own, which can therefore be smaller. */
+    public boolean chargesReduceOnlyStepsSeparately() {
+        return version >= RulesVersion.V7;
+    }
+
+    /** Earlier rules charge the inputs of the next batch for the stops that the risk scan has fired. */
+    public boolean clearsStepChargesOfScan() {
+        return version >= RulesVersion.V7;
+    }
+
+    /** Once a part of a batch has spent its output budget, trimming and releases of isolated cash wait for later slices. */
+    public boolean boundsBatchOutput() {
+        return version >= RulesVersion.V7;
+    }
+
     /** A closing order that can rest counts toward each position limit below its position's cost, unless it is reduce-only. */
     public boolean limitsRestingClosingOrders() {
         return version >= RulesVersion.V6;
@@ -460,6 +475,11 @@ public record Rules(int version) {
     /** A command takes the order ids that it may need whatever its outcome, so that they are known before it executes. */
     public boolean reservesOrderIds() {
         return version >= RulesVersion.V5;
+    }
+
+    /** The risk scan settles no funding. A sweep with its own cursor does, after each of its slices. */
+    public boolean sweepsFundingSeparately() {
+        return version >= RulesVersion.V7;
     }
 
     public boolean hasRoutineScanSlices() {

@@ -91,6 +91,8 @@ final class RandomHistory {
     private final Draws draws;
     private final Draws clockDraws;
     private final double clockStepProbability;
+    private final Draws budgetDraws;
+    private final double budgetProbability;
     private final CommandGenerator generator;
     private final BatchExecutor executor;
     private final Set<Object> coverage;
@@ -127,6 +129,8 @@ final class RandomHistory {
         this.draws = new Draws(seed);
         this.clockDraws = new Draws(~seed);
         this.clockStepProbability = clockDraws.pickOne(0.0, 0.0, 0.05);
+        this.budgetDraws = new Draws(Long.reverse(seed));
+        this.budgetProbability = seed >= EXTENDED_SEED_OFFSET ? budgetDraws.pickOne(0.0, 0.3, 0.95) : 0;
         this.hasSingleCommands = seed >= SINGLE_COMMAND_SEED_OFFSET;
         this.hasSilences = seed >= SILENCE_SEED_OFFSET && !hasSingleCommands;
         this.isCalm = draws.drawChance(hasSingleCommands ? 0.7 : 0.35);
@@ -170,6 +174,11 @@ final class RandomHistory {
                 inputs.add(clockDraws.corruptMessage(Inputs.encodeSilentGateway(
                         clockDraws.pickOne(0, 0, 0, 1, 255),
                         clockDraws.distortInt(clockDraws.pickOne(749, 750, 4_000)))));
+            }
+            if (rulesVersion >= RulesVersion.V7 && budgetDraws.drawChance(budgetProbability)) {
+                inputs.add(budgetDraws.corruptMessage(Inputs.encodeWorkBudget(
+                        budgetDraws.distortInt(budgetDraws.pickOne(1, 1, 1, 4, 20)),
+                        budgetDraws.distortInt(budgetDraws.pickOne(0, 1, 30, 100_000)))));
             }
             for (int count = hasSingleCommands ? 1 : draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
                 EncodedMessage input = ownerCount > 0 && draws.drawChance(0.2) ? drawOwnerInput() : drawInput();

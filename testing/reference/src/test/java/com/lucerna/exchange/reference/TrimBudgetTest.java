@@ -4,7 +4,6 @@ import static com.lucerna.exchange.reference.ScenarioSupport.AMPLE_CASH;
 import static com.lucerna.exchange.reference.ScenarioSupport.convertToCash;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -25,7 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A fill that closes a position removes its reduce-only and tied orders in the same step. */
+/** Each fill of these sweeps closes a position with 64 reduce-only and tied orders. */
 final class TrimBudgetTest {
     private static final int TAKER_ID = 2;
     private static final int MAKER_COUNT = 1_024;
@@ -39,7 +38,6 @@ final class TrimBudgetTest {
             new ExchangeDriver(new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER));
 
     @Test
-    @ExpectedFailure(bug = "r6-engine-lead-08-trimming-has-no-budget", message = "removals in one batch")
     void removalsOfOneBatchAreBounded() {
         driver.createTrader(TAKER_ID, convertToCash(AMPLE_CASH));
         driver.administerExchange(new MarketParameters(1).encodeCommand());
@@ -58,6 +56,8 @@ final class TrimBudgetTest {
                         .count())
                 .as("removals in one batch")
                 .isLessThanOrEqualTo(MAX_REMOVAL_COUNT);
+        driver.drainPendingWork();
+        assertThat(makerIds).allMatch(makerId -> driver.queryAccount(makerId).openOrderCount() == 0);
     }
 
     /** Opens a long with 32 reduce-only orders, 32 tied stops, and a better order that closes it. */

@@ -239,7 +239,8 @@ public final class InvariantChecker {
                 OrderRecord.isResting(order) ? OrderRecord.STATUS_OPEN : OrderRecord.STATUS_UNTRIGGERED);
         long extension = state.knownOrders.getExtension(order);
         if (OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.ENDS_WITH_POSITION)
-                && !state.openOrders.isVoided(order)) {
+                && !state.openOrders.isVoided(order)
+                && !state.openOrders.pendingTrims.hasLapsed(order)) {
             checkTrue("hasTiedPosition", orderId, Sides.getReducibleLots(PositionRecord.LOTS.get(position), side) > 0);
         }
         checkTrue(

@@ -14,6 +14,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PendingTrimRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.PublicKeyRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
@@ -46,6 +47,7 @@ enum Section {
     RISK_CONTROL(22, RiskControlRecord.LAYOUT, RiskControlRecord.CODEC),
     PUBLIC_KEY(24, PublicKeyRecord.LAYOUT, PublicKeyRecord.CODEC),
     DRIFT_OFFSET(25, DriftOffsetRecord.LAYOUT, DriftOffsetRecord.CODEC),
+    PENDING_TRIM(26, PendingTrimRecord.LAYOUT, PendingTrimRecord.CODEC),
     /** One chunk without records, which shows that none is missing at the end. */
     END(11, new Layout("end", 32), new RecordCodec(List.of()));
 

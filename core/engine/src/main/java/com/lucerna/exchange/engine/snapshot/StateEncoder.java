@@ -20,6 +20,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.MemberRecord;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PendingTrimRecord;
 import com.lucerna.exchange.engine.state.PublicKeyRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.QuoteGroups;
@@ -57,6 +58,7 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable stopSides;
     private final FrozenTable orders;
     private final FrozenTable extensions;
+    private final FrozenTable pendingTrims;
     private final FrozenTable driftOffsets;
     /** The number of the gain hold, or -1 outside one. */
     private final long holdNumber;
@@ -102,6 +104,7 @@ public final class StateEncoder implements FrozenState {
         stopSides = state.stopSides.table.freezeTable(viewPosition);
         orders = state.knownOrders.table.freezeTable(viewPosition);
         extensions = state.knownOrders.extensions.freezeTable(viewPosition);
+        pendingTrims = state.openOrders.pendingTrims.table.freezeTable(viewPosition);
         driftOffsets = state.driftOffsets.table.freezeTable(viewPosition);
         holdNumber = GlobalRecord.HOLD_STAGE.get(state.global) == 0 ? -1 : GlobalRecord.HOLD_NUMBER.get(state.global);
         accountIds = state.accounts.ids;
@@ -257,6 +260,13 @@ public final class StateEncoder implements FrozenState {
                         record -> selectKey(
                                 DriftOffsetRecord.HOLD_NUMBER.get(record) == holdNumber,
                                 DriftOffsetRecord.getSortKey(record)));
+            case PENDING_TRIM ->
+                new SortedRecordSource(
+                        pendingTrims,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        trim -> selectKey(
+                                PendingTrimRecord.ACCOUNT_ID.get(trim) != 0, PendingTrimRecord.getSortKey(trim)));
             case FEE_TIER ->
                 new SortedRecordSource(
                         feeTiers,

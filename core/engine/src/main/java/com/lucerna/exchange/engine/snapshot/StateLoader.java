@@ -15,6 +15,7 @@ import com.lucerna.exchange.engine.state.IdempotencyRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PendingTrimRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.QuoteGroupRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
@@ -114,6 +115,7 @@ public final class StateLoader implements AutoCloseable {
             case PUBLIC_KEY -> OwnerLoader.loadPublicKey(state, buffer);
             case ACCOUNT_EXTENSION -> loadAccountExtension(buffer.decodeRecord());
             case DRIFT_OFFSET -> loadDriftOffset(buffer.decodeRecord());
+            case PENDING_TRIM -> loadPendingTrim(buffer.decodeRecord());
             case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
         }
     }
@@ -160,6 +162,14 @@ public final class StateLoader implements AutoCloseable {
         buffer.checkField(state.accounts.hasRecord(accountId), "accountId", accountId);
         buffer.checkField(marketId > 0 && state.markets.findMarket(marketId) != null, "marketId", marketId);
         state.driftOffsets.addAmount(accountId, marketId, DriftOffsetRecord.AMOUNT.get(source));
+    }
+
+    private void loadPendingTrim(long source) {
+        int accountId = PendingTrimRecord.ACCOUNT_ID.get(source);
+        int marketId = PendingTrimRecord.MARKET_ID.get(source);
+        buffer.checkField(state.accounts.hasRecord(accountId), "accountId", accountId);
+        buffer.checkField(marketId > 0 && state.markets.findMarket(marketId) != null, "marketId", marketId);
+        PendingTrimRecord.CODEC.copyFields(source, state.openOrders.pendingTrims.claimRecord(accountId, marketId));
     }
 
     private void loadPosition(long source) {

@@ -283,6 +283,7 @@ public final class ExchangeState {
                 + ownedOrders.getLiveBytes()
                 + stopSides.getLiveBytes()
                 + openOrders.untriggered.retryQueues.getLiveBytes()
+                + openOrders.pendingTrims.getLiveBytes()
                 + driftOffsets.table.getLiveBytes()
                 + idempotency.getLiveBytes()
                 + owners.getLiveBytes()

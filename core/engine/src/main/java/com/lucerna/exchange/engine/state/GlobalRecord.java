@@ -120,7 +120,11 @@ public final class GlobalRecord {
     static final List<Field.Int64> INSURANCE_DRAWN_TOTALS =
             InsuranceDraws.addBucketFields(LAYOUT, INSURANCE_DRAWN_TOTAL, "drawnTotal");
 
+    /** The account id at which the funding sweep continues, or 0 between sweeps. */
+    public static final Field.Int32 FUNDING_CURSOR = LAYOUT.addInt32("fundingCursor");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V7, FUNDING_CURSOR)
             .introduceFields(
                     RulesVersion.V6, INSURANCE_DRAW_TIMES_MS.stream().skip(1).toArray(Field[]::new))
             .introduceFields(

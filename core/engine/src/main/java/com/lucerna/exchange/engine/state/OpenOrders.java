@@ -18,6 +18,7 @@ import java.util.function.IntConsumer;
 public final class OpenOrders {
     public final UntriggeredOrders untriggered;
     public final VoidedOrders voided;
+    public final PendingTrims pendingTrims;
     private final KnownOrders knownOrders;
     private final OwnedOrders ownedOrders;
     private final StopSides stopSides;
@@ -69,6 +70,7 @@ public final class OpenOrders {
                 EngineLimits.MAX_OPEN_ORDERS);
         orderByExpiry = new SortedIndex(treeNodes);
         untriggered = new UntriggeredOrders(store, this, knownOrders, markets, treeNodes);
+        pendingTrims = new PendingTrims(store, knownOrders, global);
         voided = new VoidedOrders(
                 this, orders, ownedOrders, stopSides, accounts, marginSums, treeNodes, global, cancelListener);
     }
@@ -101,9 +103,10 @@ public final class OpenOrders {
         return isVoided(order) || ownedOrders.isInvalidated(order);
     }
 
-    /** An invalidated order counts as expired. */
+    /** An order that is invalidated, or has lapsed with its position, counts as expired. */
     public boolean isVoidedOrExpired(long order, long nowMs) {
         return isCancelled(order)
+                || pendingTrims.hasLapsed(order)
                 || (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY) && getExpiryMs(order) <= nowMs);
     }
 
@@ -136,10 +139,17 @@ public final class OpenOrders {
 
     /** Returns why a voided, invalidated or expired order closes. */
     public OrderReason getLapseReason(long order) {
-        if (!isVoided(order)) {
-            return ownedOrders.isInvalidated(order) ? ownedOrders.getReason(order) : OrderReason.EXPIRED;
+        if (isVoided(order)) {
+            return OrderReason.get(
+                    (short) PositionRecord.getVoidReason(getPosition(order), OrderRecord.getSide(order)));
         }
-        return OrderReason.get((short) PositionRecord.getVoidReason(getPosition(order), OrderRecord.getSide(order)));
+        if (ownedOrders.isInvalidated(order)) {
+            return ownedOrders.getReason(order);
+        }
+        if (pendingTrims.hasLapsed(order)) {
+            return OrderRecord.isResting(order) ? OrderReason.REDUCE_ONLY : OrderReason.POSITION_CLOSED;
+        }
+        return OrderReason.EXPIRED;
     }
 
     public long getNextExpiryMs() {

@@ -19,6 +19,7 @@ import com.lucerna.exchange.engine.trading.market.PriceOracle;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
+import com.lucerna.exchange.engine.trading.wire.OutputBudget;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.MessageList;
@@ -54,6 +55,7 @@ final class Administration {
 
     private final ExchangeState state;
     private final EventWriter events;
+    private final OutputBudget outputBudget;
     private final InputBuffer input;
     private final SignatureVerifier verifier;
     private final ApiKeys keys;
@@ -64,6 +66,7 @@ final class Administration {
     Administration(
             ExchangeState state,
             EventWriter events,
+            OutputBudget outputBudget,
             InputBuffer input,
             SignatureVerifier verifier,
             ApiKeys keys,
@@ -72,6 +75,7 @@ final class Administration {
             MarketModes modes) {
         this.state = state;
         this.events = events;
+        this.outputBudget = outputBudget;
         this.verifier = verifier;
         this.keys = keys;
         this.funding = funding;
@@ -101,6 +105,10 @@ final class Administration {
         GlobalRecord.ADMIN_SEQUENCE.set(state.global, administer.adminSequence());
         long command = WireFields.getTail(message) + Short.BYTES + MessageList.LENGTH_BYTES;
         for (int i = 0; i < commandCount; i++, command = WireFields.getNextMessage(command)) {
+            if (outputBudget.isAdminBudgetSpent()) {
+                return ResultCode.LIMIT_EXCEEDED;
+            }
+            long previousOutputCount = outputBudget.getPartOutputCount();
             ResultCode code;
             try {
                 code = executeCommand(senderKeyId, command);
@@ -110,6 +118,7 @@ final class Administration {
             if (code != ResultCode.OK) {
                 return code;
             }
+            outputBudget.chargeAdminCommand(outputBudget.getPartOutputCount() - previousOutputCount);
             result.setValue(i + 1);
         }
         return ResultCode.OK;

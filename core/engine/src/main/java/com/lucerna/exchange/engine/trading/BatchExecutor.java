@@ -36,6 +36,7 @@ import com.lucerna.exchange.protocol.sbe.SteadyTimeInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.WorkBudgetInputDecoder;
 import org.agrona.DirectBuffer;
 
 /** Wires the rules to one state, and runs the steps of a batch. */
@@ -60,6 +61,7 @@ public final class BatchExecutor {
     private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
     private final TimedShardLostInputDecoder timedShardLost = new TimedShardLostInputDecoder();
     private final SilentGatewaysInputDecoder silentGateways = new SilentGatewaysInputDecoder();
+    private final WorkBudgetInputDecoder workBudget = new WorkBudgetInputDecoder();
     private final OutageInputDecoder outage = new OutageInputDecoder();
     private final TimedDisconnectInputDecoder timedDisconnect = new TimedDisconnectInputDecoder();
     private int shardId;
@@ -82,13 +84,14 @@ public final class BatchExecutor {
                 triggers,
                 new Liquidator(state, context.margin, context.ledger, context.matcher, context.remover, context.events),
                 context.hold,
-                modes);
+                modes,
+                context.outputBudget);
         connections = new Connections(state, context.events);
 
         keys = new ApiKeys(state, connections, oracle);
         ownerKeys = new OwnerKeys(state, context, verifier, keys);
-        var administration =
-                new Administration(state, context.events, context.input, verifier, keys, oracle, funding, modes);
+        var administration = new Administration(
+                state, context.events, context.outputBudget, context.input, verifier, keys, oracle, funding, modes);
         CommandDispatcher dispatcher = new CommandDispatcher(
                 state,
                 context.input,
@@ -123,6 +126,11 @@ public final class BatchExecutor {
             long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
         long list = context.input.loadBytes(inputs, offset, length);
         context.events.setOutput(output);
+        context.outputBudget.beginBatch(length);
+        riskScan.setUrgentBudget(0);
+        if (state.getRules().clearsStepChargesOfScan()) {
+            context.stepBudget.resetBudget();
+        }
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
         boolean hasInputs = context.input.countMessages(list, length) > 0;
@@ -146,11 +154,12 @@ public final class BatchExecutor {
         // An order that was accepted earlier may still trigger.
         state.hasMemoryPressure = false;
         context.remover.removeDueOrders(length);
-        // Triggers have a budget of their own, and the next batch starts with a full one.
-        context.stepBudget.resetBudget();
+        context.trimmer.runSlice(length);
+        renewBudgets();
         triggers.fireDueOrders();
-        context.stepBudget.resetBudget();
+        renewBudgets();
         riskScan.runSlice();
+        context.outputBudget.beginPart();
         context.isolatedMargin.releaseDueAccounts();
         state.sessions.silent.clearGateways();
         state.knownOrders.forgetClosedOrders(length);
@@ -159,6 +168,12 @@ public final class BatchExecutor {
         context.counters.publishSums();
         context.events.flushRecords();
         keys.reportChanges();
+    }
+
+    /** Each part of a batch has its own budgets, so that the inputs cannot starve the slices. */
+    private void renewBudgets() {
+        context.stepBudget.resetBudget();
+        context.outputBudget.beginPart();
     }
 
     /** See {@link Engine#prefetchBatches}. */
@@ -176,6 +191,7 @@ public final class BatchExecutor {
         return riskScan.hasWork()
                 || state.timers.isDue(state.getSteadyMs())
                 || context.remover.hasDueRemovals()
+                || context.trimmer.hasWork()
                 || triggers.hasDueOrders()
                 || context.isolatedMargin.hasDueReleases();
     }
@@ -252,6 +268,11 @@ public final class BatchExecutor {
                         context.input.wrapDecoder(outage, message).durationMs());
             case SilentGatewaysInputDecoder.TEMPLATE_ID ->
                 state.sessions.silent.setGateways(state, context.input.wrapDecoder(silentGateways, message));
+            case WorkBudgetInputDecoder.TEMPLATE_ID -> {
+                context.outputBudget.setBudget(
+                        context.input.wrapDecoder(workBudget, message).outputBudget());
+                riskScan.setUrgentBudget(workBudget.sliceBudget());
+            }
             case MemoryPressureInputDecoder.TEMPLATE_ID -> state.hasMemoryPressure = true;
             case DepositInputDecoder.TEMPLATE_ID ->
                 context.ledger.creditDeposit(context.input.wrapDecoder(deposit, message));

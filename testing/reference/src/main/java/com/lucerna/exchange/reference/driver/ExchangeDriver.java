@@ -193,6 +193,13 @@ public final class ExchangeDriver implements AutoCloseable {
                 Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(List.of(commands))));
     }
 
+    /** Returns the administrator's next frame, for a batch with other inputs. */
+    public EncodedMessage encodeAdministration(EncodedMessage... commands) {
+        return encodeNextRequests(
+                Limits.ADMIN_KEY_ID,
+                List.of(Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(List.of(commands)))));
+    }
+
     public ResultDecoder sendCommand(int keyId, EncodedMessage command) {
         return Output.selectMessages(executeInputs(encodeNextRequests(keyId, List.of(command))), ResultDecoder.class)
                 .getFirst();

@@ -15,6 +15,7 @@ import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.TimedShardLostInputEncoder;
+import com.lucerna.exchange.protocol.sbe.WorkBudgetInputEncoder;
 import java.util.function.Consumer;
 
 /** Encodes log inputs. */
@@ -76,6 +77,13 @@ public final class Inputs {
 
     public static EncodedMessage encodeMemoryPressure() {
         return EncodedMessage.encodeMessage(new MemoryPressureInputEncoder(), _ -> {});
+    }
+
+    /** A budget of 0 selects its default. */
+    public static EncodedMessage encodeWorkBudget(int outputBudget, int sliceBudget) {
+        return EncodedMessage.encodeMessage(
+                new WorkBudgetInputEncoder(),
+                input -> input.outputBudget(outputBudget).sliceBudget(sliceBudget));
     }
 
     /** Names one silent gateway. */

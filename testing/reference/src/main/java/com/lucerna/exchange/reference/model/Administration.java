@@ -85,7 +85,12 @@ final class Administration {
         state.adminSequence = request.adminSequence();
         for (int index = 0; index < commands.size(); index++) {
             try {
+                require(
+                        !state.hasRules(RulesVersion.V7) || state.adminOutputCount < state.outputBudget,
+                        ResultCode.LIMIT_EXCEEDED);
+                int previousCount = state.outputCount;
                 runCommand(senderKeyId, commands.get(index));
+                state.adminOutputCount += state.outputCount - previousCount;
             } catch (Rejection rejection) {
                 return Outcome.describeRejection(
                         rejection.getCode(), state.hasRules(RulesVersion.V3) ? rejection.getFieldId() : 0, index);

@@ -65,6 +65,7 @@ final class EventWriter {
         OutputRecord.putHeader(record, 0, route, key, messageLength);
         record.putBytes(OutputRecord.HEADER_BYTES, writer.getBuffer(), 0, messageLength);
         records.writeBytes(record.byteArray());
+        state.outputCount++;
     }
 
     void emitBookEvent(Order order, BookAction action, long priceTicks) {

@@ -93,6 +93,19 @@ final class ExchangeState {
     /** The steps of the long orders of this batch, by account id. */
     final Map<Integer, Integer> chargedSteps = new TreeMap<>();
 
+    /** The same for reduce-only orders, which have their own budget from rules version 7. */
+    final Map<Integer, Integer> chargedReduceOnlySteps = new TreeMap<>();
+
+    /** The outputs since the start of the present part of the batch. */
+    int outputCount;
+
+    /** The outputs of this batch's administration commands. */
+    int adminOutputCount;
+
+    // The values of this batch's last WorkBudgetInput, or their defaults.
+    int outputBudget = 32_768;
+    int urgentSliceBudget = 2_048;
+
     /** The lapsed orders that this batch's orders removed beyond their step limits. */
     int extraRemovalCount;
 
@@ -105,9 +118,20 @@ final class ExchangeState {
     int senderKeyId;
 
     void resetStepBudgets() {
+        outputCount = 0;
+        chargedReduceOnlySteps.clear();
         chargedSteps.clear();
         extraRemovalCount = 0;
         quoteRemovalCount = 0;
+    }
+
+    void setWorkBudgets(int loggedOutputBudget, int loggedSliceBudget) {
+        outputBudget = loggedOutputBudget <= 0 ? 32_768 : Math.min(loggedOutputBudget, 32_768);
+        urgentSliceBudget = loggedSliceBudget <= 0 ? 2_048 : Math.min(loggedSliceBudget, 65_536);
+    }
+
+    boolean isOutputBudgetSpent() {
+        return hasRules(RulesVersion.V7) && outputCount >= outputBudget;
     }
 
     Account ensureAccount(int accountId) {

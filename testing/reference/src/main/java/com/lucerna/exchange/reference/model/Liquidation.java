@@ -150,7 +150,7 @@ final class Liquidation {
                         : stepInQueue(order, bankruptcyTicks, counterparties))) {
             stepCount++;
         }
-        counterparties.forEach(counterparty -> registry.trimReduceOnlyOrders(counterparty, market));
+        counterparties.forEach(counterparty -> registry.trimCounterparty(counterparty, market));
         if (stepCount == 0) {
             account.getNonzeroPositions()
                     .forEach(blocked -> blocked.market.requestedQueues.add(Arithmetic.getOpposite(blocked.getSide())));

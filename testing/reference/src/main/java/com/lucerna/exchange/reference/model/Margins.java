@@ -189,10 +189,17 @@ final class Margins {
     }
 
     void releaseChangedAccounts() {
+        int accountCount = 0;
         for (MarginSetting setting : state.marginSettings) {
             Account account = setting.isolated;
             if (account.hasChanged || (account.hasMassCancel && state.hasRules(RulesVersion.V6))) {
-                releaseCash(setting);
+                if (++accountCount > 16 && state.isOutputBudgetSpent()) {
+                    account.hasChanged = false;
+                    setting.isReleaseDeferred = true;
+                    setting.awaitsMarket = false;
+                } else {
+                    releaseCash(setting);
+                }
             }
             account.hasMassCancel = false;
         }

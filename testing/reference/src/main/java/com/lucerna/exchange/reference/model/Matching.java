@@ -139,12 +139,12 @@ final class Matching {
         } else {
             finishOrder(order, stopReason, restReason, listedPriceTicks);
         }
+        tradedAccounts.forEach(account -> registry.trimCounterparty(account, order.market));
         if (stepCount > 0 || order.isReduceOnly || !state.hasRules(RulesVersion.V6)) {
-            tradedAccounts.add(order.account);
+            registry.trimReduceOnlyOrders(order.account, order.market);
         }
-        tradedAccounts.forEach(account -> registry.trimReduceOnlyOrders(account, order.market));
         state.workCount = stepCount;
-        chargeSteps(order.account, stepCount + lapsedCount);
+        chargeSteps(order, stepCount + lapsedCount);
         return stepCount + lapsedCount;
     }
 
@@ -207,6 +207,7 @@ final class Matching {
     /** Returns whether the order has lapsed even if an unconfirmed step is wrong. */
     boolean isRemovable(Order order) {
         return !order.isActive()
+                || order.trimReason != null
                 || order.isExpired(Math.max(state.earliestMs, state.latestMs - state.getUncertaintyMs()));
     }
 
@@ -217,15 +218,22 @@ final class Matching {
     }
 
     private int computeStepLimit(Order order) {
-        int batchSteps = order.isReduceOnly && state.hasRules(RulesVersion.V6) ? 131_072 : BATCH_STEPS;
-        boolean hasBudget = state.chargedSteps.getOrDefault(order.account.id, 0) < ACCOUNT_STEPS
-                && state.chargedSteps.values().stream().reduce(0, Integer::sum) < batchSteps;
+        int reduceOnlySteps = state.hasRules(RulesVersion.V7) ? 32_768 : 131_072;
+        int batchSteps = order.isReduceOnly && state.hasRules(RulesVersion.V6) ? reduceOnlySteps : BATCH_STEPS;
+        boolean hasBudget = getChargedSteps(order).getOrDefault(order.account.id, 0) < ACCOUNT_STEPS
+                && getChargedSteps(order).values().stream().reduce(0, Integer::sum) < batchSteps;
         return hasBudget ? MAX_STEPS : FREE_STEPS;
     }
 
-    private void chargeSteps(Account account, int stepCount) {
+    private Map<Integer, Integer> getChargedSteps(Order order) {
+        return order.isReduceOnly && state.hasRules(RulesVersion.V7)
+                ? state.chargedReduceOnlySteps
+                : state.chargedSteps;
+    }
+
+    private void chargeSteps(Order order, int stepCount) {
         if (state.hasRules(RulesVersion.V3) && stepCount > FREE_STEPS) {
-            state.chargedSteps.merge(account.id, stepCount, Integer::sum);
+            getChargedSteps(order).merge(order.account.id, stepCount, Integer::sum);
         }
     }
 
@@ -238,7 +246,7 @@ final class Matching {
             return true;
         }
         state.workCount = dryRun.stepCount();
-        chargeSteps(order.account, state.workCount);
+        chargeSteps(order, state.workCount);
         return false;
     }
 
@@ -252,7 +260,7 @@ final class Matching {
                 .filter(this::isStep)
                 .limit(computeStepLimit(order))
                 .count();
-        chargeSteps(order.account, state.workCount);
+        chargeSteps(order, state.workCount);
         return false;
     }
 

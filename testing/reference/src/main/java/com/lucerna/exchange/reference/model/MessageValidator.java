@@ -77,6 +77,7 @@ import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
+import com.lucerna.exchange.protocol.sbe.WorkBudgetInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
@@ -161,6 +162,9 @@ final class MessageValidator {
                 || decoder instanceof TimedShardLostInputDecoder
                 || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();
+        }
+        if (decoder instanceof WorkBudgetInputDecoder) {
+            return version < 6 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof MassCancelOnceDecoder
                 || decoder instanceof UpdateRiskLimitsDecoder

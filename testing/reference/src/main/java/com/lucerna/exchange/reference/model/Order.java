@@ -34,6 +34,10 @@ final class Order {
     boolean isVoided;
     boolean isSuspended;
 
+    /** Why the order lapsed with its position while that awaits trimming, or null. */
+    @Nullable
+    OrderReason trimReason;
+
     @Nullable
     QuoteGroup quoteGroup;
 

@@ -368,7 +368,7 @@ final class OrderEntry {
 
     private Order selectOrder(Account account, long orderId, String clientOrderId) {
         return state.findKnownOrder(account, orderId, clientOrderId)
-                .filter(order -> order.isActive() && !order.isExpired(state.earliestMs))
+                .filter(order -> order.isActive() && order.trimReason == null && !order.isExpired(state.earliestMs))
                 .orElseThrow(() -> new Rejection(ResultCode.ORDER_NOT_OPEN));
     }
 

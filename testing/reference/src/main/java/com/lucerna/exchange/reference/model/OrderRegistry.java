@@ -12,8 +12,11 @@ import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Registers, voids, trims, closes and forgets orders. */
@@ -30,6 +33,9 @@ final class OrderRegistry {
 
     private final ExchangeState state;
     private final EventWriter events;
+
+    /** The positions that await trimming, by (account id, market id). */
+    private final NavigableMap<Long, Map.Entry<Account, Market>> pendingTrims = new TreeMap<>();
 
     OrderRegistry(ExchangeState state, EventWriter events) {
         this.state = state;
@@ -84,6 +90,9 @@ final class OrderRegistry {
         if (order.isVoided || order.isInvalidated()) {
             return Optional.of(order.getVisibleReason());
         }
+        if (order.trimReason != null) {
+            return Optional.of(order.trimReason);
+        }
         if (order.isExpired(state.latestMs)) {
             return Optional.of(OrderReason.EXPIRED);
         }
@@ -125,7 +134,8 @@ final class OrderRegistry {
     }
 
     boolean isTrimmedFirst(Order order) {
-        return state.hasRules(RulesVersion.V6) && (order.isInvalidated() || order.isExpired(state.earliestMs));
+        return state.hasRules(RulesVersion.V6)
+                && (order.isInvalidated() || order.trimReason != null || order.isExpired(state.earliestMs));
     }
 
     /** Removes the holder's orders in a market if it has no position there, and all are cancelled. */
@@ -145,7 +155,48 @@ final class OrderRegistry {
         }
     }
 
+    /** Trims the position of the other party of a trade, or leaves that to a slice. */
+    void trimCounterparty(Account account, Market market) {
+        if (!state.isOutputBudgetSpent() || pendingTrims.size() == 1 << 26) {
+            trimReduceOnlyOrders(account, market);
+            return;
+        }
+        for (Side side : List.of(Side.BUY, Side.SELL)) {
+            Stream<Order> restingOrders =
+                    account.findRestingOrders(market).filter(order -> order.isReduceOnly && order.side == side);
+            for (Order order : Stream.concat(restingOrders, account.findTiedOrders(market, side))
+                    .toList()) {
+                pendingTrims.put(createTrimKey(account, market), Map.entry(account, market));
+                if (account.getPosition(market).getReducibleLots(side) == 0) {
+                    order.trimReason =
+                            order.status == OrderStatus.OPEN ? OrderReason.REDUCE_ONLY : OrderReason.POSITION_CLOSED;
+                }
+            }
+        }
+    }
+
+    private static long createTrimKey(Account account, Market market) {
+        return 10_000L * account.id + market.id;
+    }
+
+    boolean hasPendingTrims() {
+        return !pendingTrims.isEmpty();
+    }
+
+    void trimPendingPositions(int inputBytes) {
+        state.outputCount = 0;
+        int positionCount = 0;
+        while (hasPendingTrims()
+                && positionCount + state.outputCount < 256 + inputBytes / 8
+                && !state.isOutputBudgetSpent()) {
+            Map.Entry<Account, Market> position = pendingTrims.firstEntry().getValue();
+            trimReduceOnlyOrders(position.getKey(), position.getValue());
+            positionCount++;
+        }
+    }
+
     void trimReduceOnlyOrders(Account account, Market market) {
+        pendingTrims.remove(createTrimKey(account, market));
         for (Side side : List.of(Side.BUY, Side.SELL)) {
             account.findRestingOrders(market)
                     .filter(order -> order.isReduceOnly && order.side == side && isTrimmedFirst(order))
@@ -168,12 +219,11 @@ final class OrderRegistry {
             }
         }
         for (Side side : List.of(Side.BUY, Side.SELL)) {
-            if (account.getPosition(market).getReducibleLots(side) == 0) {
-                account.findTiedOrders(market, side)
-                        .filter(order -> !order.isVoided)
-                        .toList()
-                        .forEach(order -> removeOrder(order, OrderReason.POSITION_CLOSED));
-            }
+            boolean isClosed = account.getPosition(market).getReducibleLots(side) == 0;
+            account.findTiedOrders(market, side)
+                    .filter(order -> !order.isVoided && (isClosed || order.trimReason != null))
+                    .toList()
+                    .forEach(order -> removeOrder(order, OrderReason.POSITION_CLOSED));
         }
     }
 
@@ -218,7 +268,7 @@ final class OrderRegistry {
         for (Order order : findRestrictedStops()
                 .limit(BASE_REMOVAL_COUNT + inputBytes / INPUT_BYTES_PER_REMOVAL)
                 .toList()) {
-            boolean hasLapsed = !order.isActive() || order.isExpired(state.earliestMs);
+            boolean hasLapsed = !order.isActive() || order.trimReason != null || order.isExpired(state.earliestMs);
             removeOrder(order, hasLapsed ? findLapseReason(order).orElseThrow() : OrderReason.RISK_CONTROL);
         }
     }

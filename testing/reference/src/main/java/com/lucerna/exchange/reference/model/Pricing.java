@@ -211,7 +211,10 @@ final class Pricing {
         return market.computeLevels(
                 side,
                 order -> !state.hasRules(RulesVersion.V4)
-                        || !(!order.isActive() || order.isSuspended || order.isExpired(state.latestMs)));
+                        || (order.isActive()
+                                && !order.isSuspended
+                                && order.trimReason == null
+                                && !order.isExpired(state.latestMs)));
     }
 
     private void sampleBasis(Market market, long maxBasisTicks) {

@@ -60,6 +60,7 @@ import com.lucerna.exchange.protocol.sbe.UpdateListenKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawOnceDecoder;
+import com.lucerna.exchange.protocol.sbe.WorkBudgetInputDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.OrderRequest;
@@ -108,6 +109,11 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public byte[] executeBatch(long position, long timeMs, byte[] inputs) {
         state.position = position;
+        if (state.hasRules(RulesVersion.V7)) {
+            state.resetStepBudgets();
+        }
+        state.adminOutputCount = 0;
+        state.setWorkBudgets(0, 0);
         List<EncodedMessage> messages = EncodedMessage.splitList(inputs).orElse(List.of());
         clocks.advanceClocks(timeMs, messages);
         pricing.applyScheduledFunding();
@@ -116,10 +122,12 @@ public final class ReferenceEngine implements BatchExecutor {
         executeInputs(messages);
         state.hasMemoryPressure = false;
         registry.removeLapsedOrders(inputs.length);
+        registry.trimPendingPositions(inputs.length);
         state.resetStepBudgets();
         orderEntry.fireTriggers();
         state.resetStepBudgets();
         riskScan.runSlice();
+        state.outputCount = 0;
         margins.releaseDueAccounts();
         state.silentGateways = null;
         registry.forgetClosedOrders(inputs.length);
@@ -161,6 +169,7 @@ public final class ReferenceEngine implements BatchExecutor {
                     sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
                 case SilentGatewaysInputDecoder input ->
                     state.silentGateways = input.durationMs() >= state.disconnectGraceMs ? input : null;
+                case WorkBudgetInputDecoder input -> state.setWorkBudgets(input.outputBudget(), input.sliceBudget());
                 case MemoryPressureInputDecoder _ -> state.hasMemoryPressure = true;
                 case DepositInputDecoder input -> ledger.creditDeposit(input);
                 case OwnerDepositInputDecoder input -> signedRequests.creditDeposit(input, message);
@@ -276,6 +285,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public boolean hasPendingWork() {
         return !timers.findDueTimers().isEmpty()
                 || registry.findLapsedOrders().findAny().isPresent()
+                || registry.hasPendingTrims()
                 || registry.findRestrictedStops().findAny().isPresent()
                 || !orderEntry.findQueueingMarkets().isEmpty()
                 || !orderEntry.findReadyOrders().isEmpty()

@@ -15,7 +15,6 @@ import java.util.Optional;
 /** Visits the accounts in slices: settles funding, starts liquidations and ranks positions for deleveraging. */
 final class RiskScan {
     private static final int ROUTINE_SLICE_BUDGET = 256;
-    private static final int URGENT_SLICE_BUDGET = 2048;
     private static final long MAX_TOTAL = 1L << 60;
     private static final int FIRST_ACCOUNT_ID = 2;
     private static final int RANKING_COST = 3;
@@ -39,6 +38,7 @@ final class RiskScan {
     private final Haircut haircut;
     private Phase phase = Phase.IDLE;
     private int cursor;
+    private int fundingCursor;
     private int budget;
     private long scanDeficit;
     private long scanCount;
@@ -61,6 +61,16 @@ final class RiskScan {
     }
 
     boolean hasPendingWork() {
+        return hasScanWork() || hasFundingWork();
+    }
+
+    private boolean hasFundingWork() {
+        return state.hasRules(RulesVersion.V7)
+                && (fundingCursor != 0
+                        || state.markets.values().stream().anyMatch(market -> market.unsettledFunding != 0));
+    }
+
+    private boolean hasScanWork() {
         return (phase != Phase.IDLE || state.isScanRequested) && !state.pausesTriggers() && !hasOutdatedOpenInterest();
     }
 
@@ -70,13 +80,47 @@ final class RiskScan {
     }
 
     void runSlice() {
-        if (!hasPendingWork()) {
-            return;
-        }
         budget = state.hasRules(RulesVersion.V3) && !state.solvency.isHolding
                 ? ROUTINE_SLICE_BUDGET
-                : URGENT_SLICE_BUDGET;
-        while (budget > 0 && (phase != Phase.IDLE || state.isScanRequested)) {
+                : state.urgentSliceBudget;
+        if (hasScanWork()) {
+            scanAccounts();
+        }
+        budget = Math.max(budget, 64);
+        state.outputCount = 0;
+        while (budget > 0 && !state.isOutputBudgetSpent() && hasFundingWork()) {
+            settleNextAccount();
+        }
+    }
+
+    private void settleNextAccount() {
+        if (fundingCursor == 0) {
+            state.markets.values().forEach(market -> market.scanFunding = 0);
+        }
+        Optional<Account> account = state.accounts.tailMap(Math.max(fundingCursor, FIRST_ACCOUNT_ID)).values().stream()
+                .filter(candidate -> candidate.scanLevel != ScanLevels.IDLE)
+                .findFirst();
+        if (account.isEmpty()) {
+            state.markets.values().forEach(market -> market.unsettledFunding = market.scanFunding);
+            fundingCursor = 0;
+            return;
+        }
+        budget -= 1 + computePositionCost(account.get(), 1);
+        settleFunding(account.get());
+        fundingCursor = account.get().id + 1;
+    }
+
+    private void settleFunding(Account account) {
+        for (Position position : account.getNonzeroPositions()) {
+            if (position.fundingIndex != position.market.fundingIndex) {
+                budget -= SETTLEMENT_COST;
+                ledger.settleFunding(account, position);
+            }
+        }
+    }
+
+    private void scanAccounts() {
+        while (budget > 0 && !state.isOutputBudgetSpent() && (phase != Phase.IDLE || state.isScanRequested)) {
             if (phase == Phase.IDLE || cursor > state.accounts.lastKey()) {
                 startNextPhase();
                 continue;
@@ -156,7 +200,9 @@ final class RiskScan {
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             scanLevel = state.scanLevels.beginScan();
-            state.markets.values().forEach(market -> market.scanFunding = 0);
+            if (!state.hasRules(RulesVersion.V7)) {
+                state.markets.values().forEach(market -> market.scanFunding = 0);
+            }
             state.solvency.beginScan();
             phase = Phase.SCANNING;
             scanCount++;
@@ -170,7 +216,7 @@ final class RiskScan {
         haircut.clearMeasurement();
         state.insurance.clearCoveredExcess();
         for (Market market : state.markets.values()) {
-            market.unsettledFunding = market.scanFunding;
+            market.unsettledFunding = state.hasRules(RulesVersion.V7) ? market.unsettledFunding : market.scanFunding;
             market.getDeleverageQueue(Side.BUY).clear();
             market.getDeleverageQueue(Side.SELL).clear();
             if (!market.requestedQueues.isEmpty()) {
@@ -225,11 +271,8 @@ final class RiskScan {
         List<Position> positions = account.getNonzeroPositions();
         budget -= computePositionCost(account, 1);
         account.scanLevel = 0;
-        for (Position position : positions) {
-            if (position.fundingIndex != position.market.fundingIndex) {
-                budget -= SETTLEMENT_COST;
-                ledger.settleFunding(account, position);
-            }
+        if (!state.hasRules(RulesVersion.V7)) {
+            settleFunding(account);
         }
         if (positions.isEmpty()) {
             ledger.payInsurance(account, 0, Long.MAX_VALUE);

@@ -16,6 +16,7 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.wire.OutputBudget;
 import com.lucerna.exchange.protocol.sbe.MarginReason;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 
@@ -25,6 +26,9 @@ import com.lucerna.exchange.protocol.sbe.MarketMode;
  */
 public final class IsolatedMargin {
     private static final int DEFERRED_RELEASES_PER_BATCH = 256;
+
+    /** After each command, this many accounts are released even if other traders have spent the output budget. */
+    private static final int FREE_RELEASE_COUNT = 16;
 
     /** Bounds the work of {@link #releaseCollateral}, which cannot continue in a later batch. */
     private static final int MAX_COLLATERAL_ACCOUNTS = 4_096;
@@ -38,6 +42,7 @@ public final class IsolatedMargin {
     private final MarginCalculator margin;
     private final GainHold hold;
     private final Ledger ledger;
+    private final OutputBudget outputBudget;
 
     // The sums over the orders of one isolated account.
     private final long[] orderNotionals = new long[2];
@@ -47,7 +52,9 @@ public final class IsolatedMargin {
 
     private long fillCosts;
 
-    public IsolatedMargin(ExchangeState state, MarginCalculator margin, GainHold hold, Ledger ledger) {
+    public IsolatedMargin(
+            ExchangeState state, MarginCalculator margin, GainHold hold, Ledger ledger, OutputBudget outputBudget) {
+        this.outputBudget = outputBudget;
         this.state = state;
         this.margin = margin;
         this.hold = hold;
@@ -158,9 +165,14 @@ public final class IsolatedMargin {
         if (settings.isEmpty()) {
             return;
         }
-        for (int isolatedId; (isolatedId = settings.changedIds.findIdFrom(0)) != IdSet.NO_ID; ) {
+        for (int count = 0, isolatedId; (isolatedId = settings.changedIds.findIdFrom(0)) != IdSet.NO_ID; count++) {
             settings.changedIds.removeId(isolatedId);
-            releaseCash(isolatedId);
+            if (count >= FREE_RELEASE_COUNT && outputBudget.isSpent()) {
+                settings.setReleaseDeferral(
+                        settings.getIsolatedSetting(isolatedId), MarginSettingRecord.AWAITS_HOLD_END);
+            } else {
+                releaseCash(isolatedId);
+            }
         }
     }
 

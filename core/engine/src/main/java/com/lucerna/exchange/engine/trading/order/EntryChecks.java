@@ -141,7 +141,7 @@ public final class EntryChecks {
                 || !simulator.wouldFailFillCheck(request, position, market, canReduce ? 0 : request.lots)) {
             return false;
         }
-        budget.chargeOrder(request.accountId, result.getWorkCount());
+        budget.chargeOrder(request.accountId, request.attributes, result.getWorkCount());
         return true;
     }
 
@@ -235,7 +235,7 @@ public final class EntryChecks {
         int restingCount = 0;
         long order = state.openOrders.findFirstReduceOnly(position, request.getSide());
         for (; order != NO_RECORD; order = state.openOrders.findNextReduceOnly(order)) {
-            restingCount += OrderRemover.isTrimmedFirst(state, order) ? 0 : 1;
+            restingCount += Trimmer.isTrimmedFirst(state, order) ? 0 : 1;
         }
         int maxCount =
                 exceedsMemory(request) ? EngineLimits.MAX_PROTECTIVE_ORDERS : EngineLimits.MAX_REDUCE_ONLY_ORDERS;

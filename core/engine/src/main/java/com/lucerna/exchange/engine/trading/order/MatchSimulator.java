@@ -75,7 +75,7 @@ final class MatchSimulator {
             }
         }
         result.setWorkCount(makerCount);
-        budget.chargeOrder(request.accountId, makerCount);
+        budget.chargeOrder(request.accountId, request.attributes, makerCount);
         return false;
     }
 

@@ -30,6 +30,7 @@ public final class Matcher {
     private final MarginCalculator margin;
     private final Ledger ledger;
     private final OrderRemover remover;
+    private final Trimmer trimmer;
     private final EventWriter events;
     private final CommandResult result;
     private final Trade trade;
@@ -45,6 +46,7 @@ public final class Matcher {
             MarginCalculator margin,
             Ledger ledger,
             OrderRemover remover,
+            Trimmer trimmer,
             EventWriter events,
             CommandResult result,
             StepBudget budget) {
@@ -56,6 +58,7 @@ public final class Matcher {
         this.margin = margin;
         this.ledger = ledger;
         this.remover = remover;
+        this.trimmer = trimmer;
         this.events = events;
         this.result = result;
         openOrders = state.openOrders;
@@ -102,10 +105,10 @@ public final class Matcher {
         }
         if (stepCount > 0 || (attributes & OrderRecord.REDUCE_ONLY) != 0) {
             trimCounterparties(market);
-            remover.trimPosition(position, market);
+            trimmer.trimPosition(position, market);
         }
         result.setWorkCount(stepCount);
-        budget.chargeOrder(accountId, stepCount + lapsedCount);
+        budget.chargeOrder(accountId, attributes, stepCount + lapsedCount);
         return stepCount + lapsedCount;
     }
 
@@ -199,7 +202,7 @@ public final class Matcher {
     /** Trims the positions that traded since the last call, in trade order. */
     public void trimCounterparties(Market market) {
         for (int i = 0; i < counterpartyCount; i++) {
-            remover.trimPosition(counterpartyPositions[i], market);
+            trimmer.trimCounterparty(counterpartyPositions[i], market);
         }
         counterpartyCount = 0;
     }

@@ -9,16 +9,14 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 
-/** Takes lots out of open orders without a trade: removals, size cuts, reduce-only trimming and mass cancels. */
+/** Takes lots out of open orders without a trade: removals, size cuts and mass cancels. */
 public final class OrderRemover {
     /** Small, because each removal is an event for every subscriber; larger batches remove more, to keep up. */
     private static final int BASE_REMOVALS_PER_BATCH = 16;
@@ -29,16 +27,14 @@ public final class OrderRemover {
     private final long global;
     private final OpenOrders openOrders;
     private final EventWriter events;
-    private final CommandResult result;
 
     private final RemovalPrefetcher prefetcher;
     private final int[] positionIndexes = AccountState.createPositionList();
 
-    public OrderRemover(ExchangeState state, EventWriter events, CommandResult result) {
+    public OrderRemover(ExchangeState state, EventWriter events) {
         this.state = state;
         global = state.global;
         this.events = events;
-        this.result = result;
         openOrders = state.openOrders;
         prefetcher = new RemovalPrefetcher(state);
     }
@@ -65,57 +61,6 @@ public final class OrderRemover {
                 OrderRecord.PRICE_TICKS.get(order),
                 OrderRecord.getRemainingLots(order));
         events.emitOrderEvent(order, OrderRecord.STATUS_OPEN, reason);
-    }
-
-    /** Cuts the position's resting reduce-only orders, least aggressive first, to what it can reduce, and ends the stops of a closed one. */
-    void trimPosition(long position, Market market) {
-        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
-            for (long order; (order = findLapsedReduceOnly(position, side)) != NO_RECORD; ) {
-                removeVoidedOrExpired(order, market);
-            }
-            while (openOrders.findFirstReduceOnly(position, side) != NO_RECORD
-                    && trimLastOrder(position, market, side)) {
-                // Each pass removes one order.
-            }
-        }
-        if (!openOrders.untriggered.tiedOrders.isEmpty() && PositionRecord.UNTRIGGERED_COUNT.get(position) != 0) {
-            removeTiedOrders(position, market, Sides.BUY);
-            removeTiedOrders(position, market, Sides.SELL);
-        }
-    }
-
-    /** Returns whether a resting reduce-only order is invalidated or expired, and so must not displace one that can trade. */
-    static boolean isTrimmedFirst(ExchangeState state, long order) {
-        return state.getRules().discountsCancelledOrders()
-                && state.openOrders.isVoidedOrExpired(order, RuleClocks.getEarliestMs(state.global));
-    }
-
-    /** Returns the side's order with the lowest id for which {@link #isTrimmedFirst} holds, or no record. */
-    private long findLapsedReduceOnly(long position, int side) {
-        long firstOrder = NO_RECORD;
-        long order = openOrders.findFirstReduceOnly(position, side);
-        for (; order != NO_RECORD; order = openOrders.findNextReduceOnly(order)) {
-            if (isTrimmedFirst(state, order)
-                    && (firstOrder == NO_RECORD
-                            || OrderRecord.ORDER_ID.get(order) < OrderRecord.ORDER_ID.get(firstOrder))) {
-                firstOrder = order;
-            }
-        }
-        return firstOrder;
-    }
-
-    private void removeTiedOrders(long position, Market market, int side) {
-        if (Sides.getReducibleLots(PositionRecord.LOTS.get(position), side) > 0) {
-            return;
-        }
-        long orderId = 0;
-        for (long order;
-                (order = openOrders.untriggered.tiedOrders.findOrderAfter(position, side, orderId)) != NO_RECORD; ) {
-            orderId = OrderRecord.ORDER_ID.get(order);
-            if (!openOrders.isVoided(order)) {
-                removeOrder(order, market, OrderReason.POSITION_CLOSED);
-            }
-        }
     }
 
     /** Voids a holder's orders, those of its isolated accounts included, in one market, or in all for {@code marketId} 0, and returns their number. */
@@ -195,25 +140,5 @@ public final class OrderRemover {
                             ? openOrders.getLapseReason(order)
                             : OrderReason.RISK_CONTROL);
         }
-    }
-
-    /** Returns whether it removed an order, so that an excess may remain. */
-    private boolean trimLastOrder(long position, Market market, int side) {
-        long excessLots = -Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
-        long lastOrder = openOrders.findFirstReduceOnly(position, side);
-        for (long order = lastOrder; order != NO_RECORD; order = openOrders.findNextReduceOnly(order)) {
-            excessLots += OrderRecord.getRemainingLots(order);
-            lastOrder = market.getBook(side).isLaterOrder(order, lastOrder) ? order : lastOrder;
-        }
-        if (excessLots >= OrderRecord.getRemainingLots(lastOrder)) {
-            result.refreshOrder(lastOrder, OrderRecord.STATUS_CANCELLED, OrderReason.REDUCE_ONLY);
-            removeOrder(lastOrder, market, OrderReason.REDUCE_ONLY);
-            return true;
-        }
-        if (excessLots > 0) {
-            reduceOrder(lastOrder, market, (int) excessLots, OrderReason.REDUCE_ONLY);
-            result.refreshOrder(lastOrder, OrderRecord.STATUS_OPEN, OrderReason.PLACED);
-        }
-        return false;
     }
 }

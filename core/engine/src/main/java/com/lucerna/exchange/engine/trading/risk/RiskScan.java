@@ -26,19 +26,22 @@ import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.market.MarketModes;
 import com.lucerna.exchange.engine.trading.order.OrderRemover;
 import com.lucerna.exchange.engine.trading.order.Triggers;
+import com.lucerna.exchange.engine.trading.wire.OutputBudget;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 
-/** Walks the accounts in bounded slices: settles, liquidates, ranks positions for deleveraging and cuts gains. */
+/** Walks the accounts in bounded slices: liquidates, ranks positions for deleveraging and cuts gains. */
 public final class RiskScan {
-    private static final int FIRST_ACCOUNT_ID = 2;
+    static final int FIRST_ACCOUNT_ID = 2;
 
     /** Keeps a routine scan out of the latency of orders. */
     private static final int ROUTINE_SLICE_BUDGET = 256;
 
-    /** Applies during a gain hold, when accounts may await liquidation. */
-    private static final int URGENT_SLICE_BUDGET = 2_048;
+    /** Applies during a gain hold, when accounts may await liquidation, unless the leader has logged another budget. */
+    private static final int DEFAULT_URGENT_BUDGET = 2_048;
+
+    private static final int MAX_URGENT_BUDGET = 65_536;
 
     /** With scan levels, a visit costs 1 for this many positions. Earlier rules charge 1 or {@link #RANK_COST} for each. */
     private static final int POSITIONS_PER_COST = 4;
@@ -46,7 +49,6 @@ public final class RiskScan {
     /** An account that is unused only briefly rarely becomes idle. */
     private static final int IDLE_CHECK_INTERVAL_SCANS = 1_024;
 
-    private static final int SETTLE_COST = 4;
     private static final int RANK_COST = 3;
     private static final int ORDER_COST = 12;
     private static final int STEP_COST = 12;
@@ -64,7 +66,10 @@ public final class RiskScan {
     private final Haircut haircut;
     private final MarketModes modes;
     private final ScanPrefetcher prefetcher;
+    private final FundingSweep fundingSweep;
+    private final OutputBudget outputBudget;
     private final int[] positionIndexes = AccountState.createPositionList();
+    private int urgentBudget = DEFAULT_URGENT_BUDGET;
     private int budget;
 
     public RiskScan(
@@ -75,7 +80,9 @@ public final class RiskScan {
             Triggers triggers,
             Liquidator liquidator,
             GainHold hold,
-            MarketModes modes) {
+            MarketModes modes,
+            OutputBudget outputBudget) {
+        this.outputBudget = outputBudget;
         this.hold = hold;
         this.modes = modes;
         haircut = new Haircut(state, margin, hold, ledger);
@@ -88,13 +95,23 @@ public final class RiskScan {
         global = state.global;
         accounts = state.accounts;
         prefetcher = new ScanPrefetcher(state, margin);
+        fundingSweep = new FundingSweep(state, ledger, outputBudget, new ScanPrefetcher(state, margin));
+    }
+
+    /** A {@code loggedBudget} that is not positive selects the default. */
+    public void setUrgentBudget(int loggedBudget) {
+        urgentBudget = loggedBudget <= 0 ? DEFAULT_URGENT_BUDGET : Math.min(loggedBudget, MAX_URGENT_BUDGET);
+    }
+
+    public boolean hasWork() {
+        return hasScanWork() || fundingSweep.hasWork();
     }
 
     /**
      * The whole scan pauses while any position has an outdated mark: all accounts share the fund, the haircut and the
      * deleveraging queues, so the outcome for one depends on the equity of the others.
      */
-    public boolean hasWork() {
+    private boolean hasScanWork() {
         return isInProgressOrRequested() && !OutagePrices.pausesRiskScan(state);
     }
 
@@ -103,13 +120,17 @@ public final class RiskScan {
     }
 
     public void runSlice() {
-        if (!hasWork()) {
-            return;
+        budget = hold.isActive() || !state.getRules().hasRoutineScanSlices() ? urgentBudget : ROUTINE_SLICE_BUDGET;
+        if (hasScanWork()) {
+            scanAccounts();
         }
-        budget = hold.isActive() || !state.getRules().hasRoutineScanSlices()
-                ? URGENT_SLICE_BUDGET
-                : ROUTINE_SLICE_BUDGET;
-        while (budget > 0 && isInProgressOrRequested()) {
+        if (fundingSweep.hasWork()) {
+            fundingSweep.runSlice(budget);
+        }
+    }
+
+    private void scanAccounts() {
+        while (budget > 0 && !outputBudget.isSpent() && isInProgressOrRequested()) {
             int phase = GlobalRecord.SCAN_PHASE.get(global);
             int maxLevel = phase == SCANNING ? GlobalRecord.SCAN_LEVEL.get(global) : ScanLevels.ALL_ACTIVE;
             int accountId =
@@ -148,9 +169,13 @@ public final class RiskScan {
 
     private int computeVisitCost(int phase, int positionCount) {
         if (state.getRules().hasScanLevels()) {
-            return 1 + Math.ceilDiv(positionCount, POSITIONS_PER_COST);
+            return computeVisitCost(positionCount);
         }
         return 1 + positionCount * (phase == SCANNING ? 1 : RANK_COST);
+    }
+
+    static int computeVisitCost(int positionCount) {
+        return 1 + Math.ceilDiv(positionCount, POSITIONS_PER_COST);
     }
 
     /** For an account without positions that has just been visited. */
@@ -187,7 +212,9 @@ public final class RiskScan {
                 market.prepareWrite();
                 MarketRecord.REQUESTED_QUEUES.set(market.record, 0);
             }
-            market.updateField(MarketRecord.SCAN_FUNDING, 0);
+        }
+        if (!state.getRules().sweepsFundingSeparately()) {
+            fundingSweep.beginSweep();
         }
         hold.beginScan();
         state.markets.pruneChangedMarkets();
@@ -200,8 +227,8 @@ public final class RiskScan {
         GlobalRecord.RANKING_NUMBER.add(global, 1);
         haircut.endScan();
         modes.delistSettledMarkets();
-        for (Market market : state.markets.changedMarkets.listMarkets()) {
-            market.updateField(MarketRecord.UNSETTLED_FUNDING, MarketRecord.SCAN_FUNDING.get(market.record));
+        if (!state.getRules().sweepsFundingSeparately()) {
+            fundingSweep.endSweep();
         }
 
         for (Market market : state.markets.changedMarkets.listMarkets()) {
@@ -223,8 +250,8 @@ public final class RiskScan {
         if (positionCount == 0) {
             ledger.payInsurance(account, 0, -AccountRecord.CASH.get(account));
             haircut.recordEquity(AccountRecord.CASH.get(account));
-        } else if (AccountRecord.SETTLED_FUNDING_VERSION.get(account) != state.markets.getFundingVersion()) {
-            settleFunding(account);
+        } else if (!state.getRules().sweepsFundingSeparately()) {
+            budget -= fundingSweep.settleAccount(account);
         }
         long settledPosition =
                 state.markets.getSettlingMarkets().length == 0 ? Table.NO_RECORD : leaveSettlingMarkets(account);
@@ -309,18 +336,6 @@ public final class RiskScan {
     private boolean chargeOrder(int stepCount) {
         budget -= ORDER_COST + STEP_COST * stepCount;
         return stepCount == 0;
-    }
-
-    private void settleFunding(long account) {
-        int accountId = AccountRecord.ACCOUNT_ID.get(account);
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            if (ledger.settleFunding(
-                    account, accounts.getPosition(accountId, marketId), state.markets.getMarket(marketId))) {
-                budget -= SETTLE_COST;
-            }
-        }
-        AccountRecord.SETTLED_FUNDING_VERSION.set(account, state.markets.getFundingVersion());
     }
 
     /** The account must be the one that was evaluated last. */

@@ -83,6 +83,7 @@ public final class EventWriter {
 
     private final ExchangeState state;
     private final ExecutionCounters counters;
+    private final OutputBudget budget;
     private final long global;
     private final long accountsAddress;
     private final long bufferAddress;
@@ -106,7 +107,8 @@ public final class EventWriter {
     /** False only if no buffered message has a field that {@link #messageVersion} lacks. */
     private boolean needsDowngrade;
 
-    public EventWriter(ExchangeState state, ExecutionCounters counters) {
+    public EventWriter(ExchangeState state, ExecutionCounters counters, OutputBudget budget) {
+        this.budget = budget;
         this.counters = counters;
         this.state = state;
         global = state.global;
@@ -135,6 +137,7 @@ public final class EventWriter {
 
     /** Passes the buffered records to the output. It must end each batch. */
     public void flushRecords() {
+        budget.checkBound();
         int length = (int) (endAddress - bufferAddress);
         output.appendRecords(
                 bufferAddress,
@@ -382,6 +385,7 @@ public final class EventWriter {
         if (endAddress > flushAddress) {
             flushRecords();
         }
+        budget.countOutput();
         long message = endAddress + OutputRecord.HEADER_BYTES;
         putLong(endAddress, OutputRecord.packHeader(route, key, Messages.HEADER_BYTES + length));
         putInt(message, header);
