@@ -13,6 +13,7 @@ public final class EngineStatus {
     private long timeMs;
     private boolean hasPendingWork;
     private long executionNs;
+    private long totalExecutionNs;
     private long nextDeadlineMs = Engine.NO_DEADLINE;
     private long depositCursor;
     private long memoryBytes;
@@ -24,6 +25,7 @@ public final class EngineStatus {
         times.copyFrom(slot.times);
         hasPendingWork = slot.hasPendingWork;
         executionNs = slot.hasEffect ? slot.executionNs : executionNs;
+        totalExecutionNs += slot.hasEffect ? slot.executionNs : 0;
         nextDeadlineMs = slot.nextDeadlineMs;
         depositCursor = slot.depositCursor;
         memoryBytes = slot.memoryBytes;
@@ -50,6 +52,11 @@ public final class EngineStatus {
     /** Returns how long the last entry that took effect ran. */
     public long getExecutionNs() {
         return executionNs;
+    }
+
+    /** Returns how long all entries that took effect ran. */
+    public long getTotalExecutionNs() {
+        return totalExecutionNs;
     }
 
     public long getNextDeadlineMs() {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.protocol.sbe.WorkBudgetInputEncoder;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -19,11 +20,12 @@ import org.agrona.collections.IntArrayQueue;
  */
 final class InputQueue {
     private static final int PREFIX_BYTES = LogEntry.HEADER_BYTES
-            + 5 * (MessageList.LENGTH_BYTES + Messages.HEADER_BYTES)
+            + 6 * (MessageList.LENGTH_BYTES + Messages.HEADER_BYTES)
             + SteadyTimeInputEncoder.BLOCK_LENGTH
             + ClockInputEncoder.BLOCK_LENGTH
             + OutageInputEncoder.BLOCK_LENGTH
-            + SilentGatewaysInputEncoder.BLOCK_LENGTH;
+            + SilentGatewaysInputEncoder.BLOCK_LENGTH
+            + WorkBudgetInputEncoder.BLOCK_LENGTH;
 
     /** The largest entry: one list of the largest size, or shorter lists that together are no larger. */
     static final int MAX_ENTRY_BYTES = PREFIX_BYTES + InputValidator.MAX_INPUTS_BYTES;
@@ -69,10 +71,10 @@ final class InputQueue {
     /**
      * Appends the oldest inputs, or none if the queue is empty, as one batch. Returns false if the log is full.
      *
-     * @param clockInput a list that precedes them: at most the {@link BatchClock}'s inputs, an {@code OutageInput}, a {@code MemoryPressureInput} and a {@code SilentGatewaysInput}
+     * @param clockInput a list that precedes them: at most the {@link BatchClock}'s inputs, an {@code OutageInput}, a {@code MemoryPressureInput}, a {@code SilentGatewaysInput} and a {@code WorkBudgetInput}
      */
     boolean appendBatch(LogAppender appender, long timeMs, MessageListWriter clockInput) {
-        int length = closedLengths.isEmpty() ? openLength : closedLengths.peekInt();
+        int length = getNextBatchBytes();
         int payloadOffset = startOffset - clockInput.getLength();
         buffer.putBytes(payloadOffset, clockInput.getBuffer(), 0, clockInput.getLength());
         int entryOffset = payloadOffset - LogEntry.HEADER_BYTES;
@@ -86,6 +88,10 @@ final class InputQueue {
             closedLengths.pollInt();
         }
         return true;
+    }
+
+    int getNextBatchBytes() {
+        return closedLengths.isEmpty() ? openLength : closedLengths.peekInt();
     }
 
     boolean hasFullBatch() {

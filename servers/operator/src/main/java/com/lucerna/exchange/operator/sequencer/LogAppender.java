@@ -139,6 +139,11 @@ public final class LogAppender {
         return true;
     }
 
+    /** Returns the time of the last call of {@link #updateProjection}. */
+    long getCycleTimeNs() {
+        return cycleTimeNs;
+    }
+
     public long getLastAppendedIndex() {
         return lastAppendedIndex;
     }

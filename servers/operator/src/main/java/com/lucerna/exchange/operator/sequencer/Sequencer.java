@@ -70,6 +70,7 @@ public final class Sequencer {
     private final MessageListWriter clockInput = new MessageListWriter();
     private final OutageInputEncoder outageEncoder = new OutageInputEncoder();
     private final SilentGateways silentGateways;
+    private final SliceScheduler slices = new SliceScheduler();
     private final MemoryPressureInputEncoder pressureEncoder = new MemoryPressureInputEncoder();
     private long outageMs;
     private boolean isBatchRequested;
@@ -266,6 +267,11 @@ public final class Sequencer {
             silentGateways.encodeInput(clockInput);
         }
         InputQueue queue = reportedDisconnects.getQueuedBytes() > 0 ? reportedDisconnects : inputs;
+        if (state.getRulesVersion() >= RulesVersion.V7) {
+            EngineStatus status = hasher.getEngineStatus();
+            slices.updateBudget(status.hasPendingWork(), status.getTotalExecutionNs(), appender.getCycleTimeNs());
+            slices.encodeInput(clockInput, queue.getNextBatchBytes(), appender.getOutstandingCount());
+        }
         if (!queue.appendBatch(appender, timeMs, clockInput)) {
             return false;
         }
