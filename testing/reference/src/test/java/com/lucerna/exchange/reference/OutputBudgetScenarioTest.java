@@ -114,7 +114,8 @@ final class OutputBudgetScenarioTest extends ScenarioSupport {
         sendCommands(ORACLE, marketCount, index -> Commands.encodePriceReport(Map.of(index + 1, 10_000L)));
         sendCommands(A, marketCount, index -> Commands.encodeMarginMode(index + 1, MarginMode.ISOLATED));
         sendCommands(A, marketCount, index -> new OrderRequest(index + 1, Side.BUY, 1, 9_900).encodeCommand());
-        assertThat(takeMessages(MarginEventDecoder.class).getLast().isolatedCash()).isPositive();
+        assertThat(takeMessages(MarginEventDecoder.class).getLast().isolatedCash())
+                .isPositive();
 
         List<Output> outputs = driver.executeInputs(
                 LOWEST_BUDGET, driver.encodeNextRequests(A, List.of(Commands.encodeMassCancel(0, SideFilter.BOTH))));
@@ -125,7 +126,8 @@ final class OutputBudgetScenarioTest extends ScenarioSupport {
         assertThat(Output.selectMessages(commandOutputs, MarginEventDecoder.class))
                 .hasSize(16);
         driver.drainPendingWork();
-        assertThat(takeMessages(MarginEventDecoder.class).getLast().isolatedCash()).isZero();
+        assertThat(takeMessages(MarginEventDecoder.class).getLast().isolatedCash())
+                .isZero();
     }
 
     @Test

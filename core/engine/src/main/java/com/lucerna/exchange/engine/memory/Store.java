@@ -21,7 +21,7 @@ public final class Store {
         }
     }
 
-    private static final long POOL_CAPACITY_BYTES = 288L << 30;
+    private static final long POOL_CAPACITY_BYTES = 320L << 30;
     private static final long SORT_BUFFER_CAPACITY_BYTES = 10L << 30;
 
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */

@@ -161,7 +161,8 @@ public final class StateLoader implements AutoCloseable {
         int marketId = DriftOffsetRecord.MARKET_ID.get(source);
         buffer.checkField(state.accounts.hasRecord(accountId), "accountId", accountId);
         buffer.checkField(marketId > 0 && state.markets.findMarket(marketId) != null, "marketId", marketId);
-        state.driftOffsets.addAmount(accountId, marketId, DriftOffsetRecord.AMOUNT.get(source));
+        state.driftOffsets.addAmount(
+                state.accounts.claimPosition(accountId, marketId), DriftOffsetRecord.AMOUNT.get(source));
     }
 
     private void loadPendingTrim(long source) {

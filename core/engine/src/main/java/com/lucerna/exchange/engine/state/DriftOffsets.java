@@ -2,59 +2,66 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 
-/** Attributes the gains of a hold to markets, also after a position has closed. A new record frees up to two of earlier holds. */
+/**
+ * Attributes the gains of a hold to markets, also after a position has closed. A record has the index of its position's record, which
+ * {@link PositionSweeper} therefore keeps during the hold. The records of earlier holds are overwritten.
+ */
 public final class DriftOffsets {
     /** Beyond this count in one hold, a haircut treats a further realized gain as one from trade prices. */
-    static final int MAX_RECORD_COUNT = EngineLimits.MAX_POSITIONS_AND_SWITCHES;
+    private static final int MAX_OFFSET_COUNT = EngineLimits.MAX_POSITIONS_AND_SWITCHES;
 
     public final Table table;
 
+    private final Table positions;
     private final long global;
 
-    /** The key is (hold number, sort key). */
-    private final SortedIndex index;
+    /** The hold whose offsets {@link #offsetCount} counts. */
+    private long countedHoldNumber;
 
-    DriftOffsets(Store store, Table treeNodes, long global) {
+    private int offsetCount;
+
+    DriftOffsets(Store store, Table positions, long global) {
+        this.positions = positions;
         this.global = global;
-        table = new Table(store, DriftOffsetRecord.LAYOUT, MAX_RECORD_COUNT);
-        index = new SortedIndex(treeNodes);
+        table = new Table(store, DriftOffsetRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
     }
 
     /** Must be called during a hold. */
-    public void addAmount(int accountId, int marketId, long amount) {
+    public void addAmount(long position, long amount) {
         long holdNumber = GlobalRecord.HOLD_NUMBER.get(global);
-        long record = findRecordAfter(accountId, marketId - 1);
-        if (record == NO_RECORD || DriftOffsetRecord.MARKET_ID.get(record) != marketId) {
-            freeRecords(holdNumber, 2);
-            if (table.getRecordCount() == MAX_RECORD_COUNT) {
-                return;
-            }
-            record = table.allocateRecord();
-            DriftOffsetRecord.HOLD_NUMBER.set(record, holdNumber);
-            DriftOffsetRecord.ACCOUNT_ID.set(record, accountId);
-            DriftOffsetRecord.MARKET_ID.set(record, marketId);
-            index.addEntry(holdNumber, DriftOffsetRecord.getSortKey(record), table.getIndex(record));
+        long record = table.claimRecord(positions.getIndex(position));
+        if (DriftOffsetRecord.HOLD_NUMBER.get(record) == holdNumber) {
+            DriftOffsetRecord.AMOUNT.add(record, amount);
+            return;
         }
-        table.prepareWrite(record);
-        DriftOffsetRecord.AMOUNT.add(record, amount);
+        offsetCount = countedHoldNumber == holdNumber ? offsetCount : 0;
+        countedHoldNumber = holdNumber;
+        if (offsetCount < MAX_OFFSET_COUNT) {
+            offsetCount++;
+            DriftOffsetRecord.HOLD_NUMBER.set(record, holdNumber);
+            DriftOffsetRecord.ACCOUNT_ID.set(record, PositionRecord.ACCOUNT_ID.get(position));
+            DriftOffsetRecord.MARKET_ID.set(record, PositionRecord.MARKET_ID.get(position));
+            DriftOffsetRecord.AMOUNT.set(record, amount);
+        }
     }
 
-    /** Returns the account's record of the present hold with the lowest market id above {@code marketId}, or no record. */
-    public long findRecordAfter(int accountId, int marketId) {
-        long record = table.findRecord(index.findHigherValue(
-                GlobalRecord.HOLD_NUMBER.get(global), PositionRecord.computeSortKey(accountId, marketId)));
-        return record != NO_RECORD && DriftOffsetRecord.ACCOUNT_ID.get(record) == accountId ? record : NO_RECORD;
+    /** Returns the position's record of the present hold, or no record, as always outside a hold. */
+    public long findRecord(int positionIndex) {
+        boolean isPresent = GlobalRecord.HOLD_STAGE.get(global) != 0
+                && positionIndex < table.getIndexLimit()
+                && DriftOffsetRecord.HOLD_NUMBER.get(table.getRecord(positionIndex))
+                        == GlobalRecord.HOLD_NUMBER.get(global);
+        return isPresent ? table.getRecord(positionIndex) : NO_RECORD;
     }
 
-    /** Frees up to {@code maxCount} records of the holds before {@code endHoldNumber}. */
-    void freeRecords(long endHoldNumber, int maxCount) {
-        for (int count = 0; count < maxCount && !index.isEmpty() && index.getFirstMajor() < endHoldNumber; count++) {
-            table.freeRecord(table.getRecord(index.getFirstValue()));
-            index.removeEntry(index.getFirstMajor(), index.getFirstMinor());
+    /** Prepares a return to rules without drift offsets. */
+    void clearRecords() {
+        offsetCount = 0;
+        for (int index = 1; index < table.getIndexLimit(); index++) {
+            DriftOffsetRecord.HOLD_NUMBER.set(table.claimRecord(index), 0);
         }
     }
 }

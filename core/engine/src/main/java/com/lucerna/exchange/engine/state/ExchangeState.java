@@ -13,11 +13,9 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    /** For each open order an expiry, a voided side twice, a deferral and a tie to its position; timers; drift offsets. */
-    private static final int MAX_TREE_NODE_COUNT = 5 * EngineLimits.MAX_OPEN_ORDERS
-            + EngineLimits.MAX_POSITIONS
-            + EngineLimits.MAX_SESSIONS
-            + DriftOffsets.MAX_RECORD_COUNT;
+    /** For each open order an expiry, a voided side twice, a deferral and a tie to its position; timers. */
+    private static final int MAX_TREE_NODE_COUNT =
+            5 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_POSITIONS + EngineLimits.MAX_SESSIONS;
 
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
 
@@ -48,7 +46,7 @@ public final class ExchangeState {
             new OwnedOrders(store, knownOrders, sessions, quoteGroups, this::recordMassCancel);
     public final StopSides stopSides = new StopSides(store, knownOrders);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
-    public final DriftOffsets driftOffsets = new DriftOffsets(store, treeNodes, global);
+    public final DriftOffsets driftOffsets = new DriftOffsets(store, accounts.positions, global);
     public final LegacyClockStep unconfirmedStep = new LegacyClockStep(this, treeNodes);
 
     /** Whether the present batch has had a {@code MemoryPressureInput}. No snapshot needs it. */
@@ -72,7 +70,7 @@ public final class ExchangeState {
                 treeNodes,
                 global,
                 this::recordMassCancel);
-        positionSweeper = new PositionSweeper(accounts);
+        positionSweeper = new PositionSweeper(accounts, driftOffsets);
     }
 
     /** Returns the version of the rules in force. It selects the state format and the schema version. */
@@ -162,7 +160,7 @@ public final class ExchangeState {
             if (rules.slidesInsuranceWindow()) {
                 InsuranceDraws.mergeBuckets(this);
             }
-            driftOffsets.freeRecords(Long.MAX_VALUE, Integer.MAX_VALUE);
+            driftOffsets.clearRecords();
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             accounts.clearClaimMarkets();
             markets.clearLaterFields(rulesVersion);
@@ -266,9 +264,10 @@ public final class ExchangeState {
         GlobalRecord.IS_SCAN_REQUESTED.set(global, 1);
     }
 
-    /** Returns {@link #getLiveBytes} plus the unused parts of the level pages, result blocks and position directories that are in use. */
+    /** Returns {@link #getLiveBytes} plus the drift offsets, and the unused parts of the level pages, result blocks and position directories that are in use. */
     public long getMemoryBytes() {
         return getLiveBytes()
+                + driftOffsets.table.getLiveBytes()
                 + markets.getUnusedLevelBytes()
                 + sessions.results.getUnusedSlotBytes()
                 + accounts.getDirectoryBytes();
@@ -284,7 +283,6 @@ public final class ExchangeState {
                 + stopSides.getLiveBytes()
                 + openOrders.untriggered.retryQueues.getLiveBytes()
                 + openOrders.pendingTrims.getLiveBytes()
-                + driftOffsets.table.getLiveBytes()
                 + idempotency.getLiveBytes()
                 + owners.getLiveBytes()
                 + markets.getLiveBytes()

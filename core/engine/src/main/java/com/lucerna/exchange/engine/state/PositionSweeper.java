@@ -2,6 +2,8 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
+import com.lucerna.exchange.engine.memory.Table;
+
 /**
  * Frees the position records that hold nothing, so that memory follows the positions in use and not the pairs of account
  * and market that were ever tried. A pass starts when the table has doubled, so the amortized cost of a record is constant.
@@ -15,11 +17,13 @@ public final class PositionSweeper {
     private static final int INPUT_BYTES_PER_RECORD = 2;
 
     private final AccountState accounts;
+    private final DriftOffsets driftOffsets;
     private int thresholdCount = MIN_RECORD_COUNT;
     /** The next index to visit, downward, or {@code NO_INDEX} between passes. */
     private int cursor = NO_INDEX;
 
-    PositionSweeper(AccountState accounts) {
+    PositionSweeper(AccountState accounts, DriftOffsets driftOffsets) {
+        this.driftOffsets = driftOffsets;
         this.accounts = accounts;
     }
 
@@ -42,7 +46,7 @@ public final class PositionSweeper {
     private void sweepRecords(int maxCount) {
         for (int endIndex = Math.max(NO_INDEX, cursor - maxCount); cursor > endIndex; cursor--) {
             long position = accounts.getPositionAt(cursor);
-            if (isUnused(position)) {
+            if (isUnused(position) && driftOffsets.findRecord(cursor) == Table.NO_RECORD) {
                 accounts.freePosition(position);
             }
         }

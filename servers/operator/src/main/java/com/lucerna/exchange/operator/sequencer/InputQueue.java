@@ -1,6 +1,5 @@
 package com.lucerna.exchange.operator.sequencer;
 
-import com.lucerna.exchange.protocol.sbe.WorkBudgetInputEncoder;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -8,6 +7,7 @@ import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SilentGatewaysInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SteadyTimeInputEncoder;
+import com.lucerna.exchange.protocol.sbe.WorkBudgetInputEncoder;
 import com.lucerna.exchange.replication.state.EntryKind;
 import com.lucerna.exchange.replication.state.LogEntry;
 import org.agrona.DirectBuffer;

@@ -94,7 +94,7 @@ public final class GainHold {
     }
 
     /** Records one party's side of a trade in a writable market during a hold. */
-    void recordFill(Trade trade, int accountId, int side, long fee) {
+    void recordFill(Trade trade, long position, int side, long fee) {
         if (state.getRules().capsInsuranceByMarket()) {
             long record = trade.market.record;
             long drift = MarketRecord.DRIFT.get(record);
@@ -103,9 +103,9 @@ public final class GainHold {
         }
         long driftOffset = computeDriftValue(trade.market, -Sides.getSign(side) * trade.lots);
         if (driftOffset != 0 && state.getRules().ordersHaircutSources()) {
-            state.driftOffsets.addAmount(accountId, trade.market.id, driftOffset);
+            state.driftOffsets.addAmount(position, driftOffset);
         }
-        addOffset(accountId, trade.computeEquityChange(side) - fee + driftOffset);
+        addOffset(PositionRecord.ACCOUNT_ID.get(position), trade.computeEquityChange(side) - fee + driftOffset);
     }
 
     /** Records an insurance payment during a hold. The part that covers a deficit from before the hold is no gain. */

@@ -94,7 +94,7 @@ public final class Ledger {
         market.prepareWrite();
         MarketRecord.OPEN_INTEREST_LOTS.add(market.record, Math.max(0, newLots) - Math.max(0, oldLots));
         if (hold.isActive()) {
-            hold.recordFill(trade, PositionRecord.ACCOUNT_ID.get(position), side, fee);
+            hold.recordFill(trade, position, side, fee);
         }
         accounts.addCashKeepingScanLevel(account, realizedPnl - fee);
         int accountId = PositionRecord.ACCOUNT_ID.get(position);

@@ -44,6 +44,7 @@ final class PayableGains {
     private final ExchangeState state;
     private final MarginCalculator margin;
     private final GainHold hold;
+    private final int[] positionIndexes = AccountState.createPositionList();
     private int payerCount;
     private long gainSum;
     private long sourceSum;
@@ -128,14 +129,15 @@ final class PayableGains {
             otherGain += hasExcess(marketId) ? 0 : amount;
         }
         int offsetCount = 0;
-        int marketId = 0;
-        for (long record;
-                (record = state.driftOffsets.findRecordAfter(accountId, marketId)) != NO_RECORD;
-                offsetCount++) {
-            marketId = DriftOffsetRecord.MARKET_ID.get(record);
-            long amount = DriftOffsetRecord.AMOUNT.get(record);
-            gapGain += hasExcess(marketId) ? amount : 0;
-            otherGain += hasExcess(marketId) ? 0 : amount;
+        for (int i = 0, count = state.accounts.listPositions(account, positionIndexes); i < count; i++) {
+            long record = state.driftOffsets.findRecord(positionIndexes[i]);
+            if (record != NO_RECORD) {
+                offsetCount++;
+                long amount = DriftOffsetRecord.AMOUNT.get(record);
+                boolean isGapMarket = hasExcess(DriftOffsetRecord.MARKET_ID.get(record));
+                gapGain += isGapMarket ? amount : 0;
+                otherGain += isGapMarket ? 0 : amount;
+            }
         }
         cost += offsetCount / OFFSETS_PER_COST;
     }
