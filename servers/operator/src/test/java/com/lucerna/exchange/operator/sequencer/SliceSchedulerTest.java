@@ -18,8 +18,8 @@ final class SliceSchedulerTest {
     void slicesInFlightCoverOneRoundTrip(long roundTripNs) {
         runRoundTrips(roundTripNs);
 
-        long windowNs = BatchWindow.MIN_BATCH_COUNT * scheduler.computeBudget(0, 0) * NS_PER_COST;
-        assertThat((double) windowNs / roundTripNs).isBetween(0.8, 1.1);
+        long windowNs = NS_PER_COST * BatchWindow.MIN_BATCH_COUNT * scheduler.computeBudget(0, 0);
+        assertThat((double) windowNs / (double) roundTripNs).isBetween(0.8, 1.1);
     }
 
     @Test
@@ -50,7 +50,7 @@ final class SliceSchedulerTest {
     private void runRoundTrips(long roundTripNs) {
         for (int count = 0; count < 1_000; count++) {
             scheduler.updateBudget(/* isWorkPending= */ true, executionNs, nowNs);
-            long windowNs = BatchWindow.MIN_BATCH_COUNT * scheduler.computeBudget(0, 0) * NS_PER_COST;
+            long windowNs = NS_PER_COST * BatchWindow.MIN_BATCH_COUNT * scheduler.computeBudget(0, 0);
             executionNs += windowNs;
             nowNs += Math.max(windowNs, roundTripNs);
         }
