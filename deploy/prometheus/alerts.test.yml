@@ -196,6 +196,34 @@ tests:
               summary: The index of ETH is stale, so its liquidations and triggers are paused.
               runbook: docs/runbooks.md#index-stale
 
+  - name: one price is wrong between two scrapes, and the sources of another market keep disagreeing
+    interval: 15s
+    input_series: [
+      *leader, *gateway, *generation, *registry, *up0, *voter0, *up1, *voter1, *up2, *voter2,
+      { series: 'lucerna_market_is_index_unconfirmed{job="lucerna-gateway",instance="gateway-0",market="BTC"}', values: 0x99 },
+      { series: 'lucerna_market_unconfirmed_moves{job="lucerna-gateway",instance="gateway-0",market="BTC"}', values: 3x8 4x90 },
+      { series: 'lucerna_market_is_index_unconfirmed{job="lucerna-gateway",instance="gateway-0",market="ETH"}', values: 0x40 1x58 },
+      { series: 'lucerna_market_unconfirmed_moves{job="lucerna-gateway",instance="gateway-0",market="ETH"}', values: 0x40 1x58 },
+    ]
+    alert_rule_test:
+      - alertname: LucernaIndexUnconfirmed
+        eval_time: 1m
+        exp_alerts: []
+      - alertname: LucernaIndexUnconfirmed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning, market: BTC }
+            exp_annotations:
+              summary: A source of BTC has reported a move that needed confirmation.
+              runbook: docs/runbooks.md#index-unconfirmed
+      - alertname: LucernaIndexUnconfirmed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, market: ETH }
+            exp_annotations:
+              summary: A source of ETH has reported a move that needed confirmation.
+              runbook: docs/runbooks.md#index-unconfirmed
+
   - name: one market is halted, and then all
     interval: 15s
     input_series: [

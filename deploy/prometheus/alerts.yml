@@ -71,6 +71,16 @@ groups:
         annotations:
           summary: "The index of {{ $labels.market }} is stale, so its liquidations and triggers are paused."
           runbook: docs/runbooks.md#index-stale
+      # The count reveals a wrong price that ended between two scrapes.
+      - alert: LucernaIndexUnconfirmed
+        expr: >-
+          max by (market) (
+            (lucerna_market_is_index_unconfirmed > 0 or delta(lucerna_market_unconfirmed_moves[5m]) > 0)
+            and on (instance) lucerna_gateway_has_leader == 1)
+        labels: { severity: warning }
+        annotations:
+          summary: "A source of {{ $labels.market }} has reported a move that needed confirmation."
+          runbook: docs/runbooks.md#index-unconfirmed
       - alert: LucernaOperatorsMissing
         expr: >-
           lucerna:spare_operators <= 0 and on (job) lucerna:active_cluster

@@ -51,7 +51,8 @@ async function connectClient(key, gatewayIndex) {
 before(async () => {
   await deployment.run("cluster", "up");
   const steps = ["--tick=0.01", "--lot=0.001"];
-  await deployment.run("admin", "set-market", "BTCUSDT", ...steps, "index_timeout_ms=0", "max_basis_ppm=0");
+  const parameters = ["index_timeout_ms=0", "max_basis_ppm=0", "max_index_move_ppm=1000000"];
+  await deployment.run("admin", "set-market", "BTCUSDT", ...steps, ...parameters);
   oracle = await deployment.createAccount("read,oracle");
   await deployment.run("price", "BTCUSDT", 100, "--key", oracle.key);
   makerAccount = await deployment.createAccount("read,trade");

@@ -56,6 +56,7 @@ before(async () => {
     "--lot=0.001",
     "index_timeout_ms=0",
     "max_basis_ppm=0",
+    "max_index_move_ppm=1000000",
     "funding_interval_ms=1000",
   ];
   await deployment.run("admin", "set-market", symbol, ...parameters);

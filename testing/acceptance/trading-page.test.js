@@ -99,6 +99,7 @@ before(async () => {
       "--lot=0.001",
       "index_timeout_ms=0",
       "max_basis_ppm=0",
+      "max_index_move_ppm=1000000",
     );
     await deployment.run("price", symbol, 100, "--key", maker.key);
     await deployment.run("order", "place", symbol, "sell", 10, 100.5, "--key", maker.key);

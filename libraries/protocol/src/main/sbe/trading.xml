@@ -533,6 +533,16 @@
     <field name="maxOpenOrders" id="2" type="int32"/>
     <field name="requestsPerSecond" id="3" type="int32"/>
   </sbe:message>
+  <!-- Sets the largest move of the index that needs no confirmation; 0 selects the default. marketId 0 means all markets. -->
+  <sbe:message name="SetMaxIndexMove" id="30" sinceVersion="6">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="maxIndexMovePpm" id="2" type="int32"/>
+  </sbe:message>
+  <!-- Sets the index from the fresh sources that agree with priceTicks, and drops the reports of those that do not. -->
+  <sbe:message name="ConfirmIndex" id="31" sinceVersion="6">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="priceTicks" id="2" type="int64"/>
+  </sbe:message>
   <!-- Closes every position of the market at priceTicks, cancels its orders and delists it. -->
   <sbe:message name="SettleMarket" id="35" sinceVersion="2">
     <field name="marketId" id="1" type="uint16"/>
@@ -862,6 +872,8 @@
     <field name="netNotional" id="6" type="int64"/>
     <field name="isFrozen" id="7" type="Flag"/>
   </sbe:message>
+  <!-- unconfirmedPriceTicks is a reported price that awaits confirmation, or 0. The index is stale while there is one, and
+       unconfirmedMoveCount counts how often that began. -->
   <sbe:message name="MarketsReply" id="83">
     <group name="markets" id="1">
       <field name="marketId" id="2" type="uint16"/>
@@ -895,6 +907,9 @@
       <field name="indexTimeMs" id="35" type="int64"/>
       <field name="insuranceDrawn" id="40" type="OptionalInt64" sinceVersion="4"/>
       <field name="listingNumber" id="50" type="OptionalInt32" sinceVersion="4"/>
+      <field name="maxIndexMovePpm" id="51" type="OptionalInt32" sinceVersion="6"/>
+      <field name="unconfirmedPriceTicks" id="52" type="OptionalInt64" sinceVersion="6"/>
+      <field name="unconfirmedMoveCount" id="53" type="OptionalInt64" sinceVersion="6"/>
     </group>
     <group name="tiers" id="27">
       <field name="marketId" id="28" type="uint16"/>

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AssignFeeTierEncoder;
+import com.lucerna.exchange.protocol.sbe.ConfirmIndexEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -21,6 +22,7 @@ import com.lucerna.exchange.protocol.sbe.SetFeeTierEncoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMaxIndexMoveEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleMarketEncoder;
@@ -89,6 +91,23 @@ public final class AdminCommands {
                 .forEach(
                         tier -> tiers.next().minNotional(tier.minNotional()).initialMarginPpm(tier.initialMarginPpm()));
         return append(encoder);
+    }
+
+    /**
+     * Sets the largest move of the index that needs no confirmation, in a market or in all for {@code marketId} 0. A
+     * {@code maxIndexMovePpm} of 0 selects the default. It needs rules version 7.
+     */
+    public AdminCommands setMaxIndexMove(int marketId, int maxIndexMovePpm) {
+        return append(list.begin(new SetMaxIndexMoveEncoder())
+                .marketId(checkMarketId(marketId))
+                .maxIndexMovePpm(maxIndexMovePpm));
+    }
+
+    /** Sets the index from the sources that report about {@code priceTicks}, and drops the others' reports. It needs rules version 7. */
+    public AdminCommands confirmIndex(int marketId, long priceTicks) {
+        return append(list.begin(new ConfirmIndexEncoder())
+                .marketId(checkMarketId(marketId))
+                .priceTicks(priceTicks));
     }
 
     /** Sets the mode of a market, or of all markets for {@code marketId} 0. */

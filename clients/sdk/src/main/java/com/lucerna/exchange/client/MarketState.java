@@ -16,6 +16,9 @@ import org.agrona.DirectBuffer;
  * A market after its event with {@code sequence}.
  *
  * @param listingNumber rises in the order of the listings, and is 0 for one before rules version 5
+ * @param maxIndexMovePpm the largest move of the index that needs no confirmation, or 0 for the default
+ * @param unconfirmedPriceTicks a reported price that awaits confirmation, or 0
+ * @param unconfirmedMoveCount how often a price has begun to await confirmation
  */
 public record MarketState(
         MarketParameters parameters,
@@ -30,13 +33,16 @@ public record MarketState(
         long openInterestLots,
         long restingOrderCount,
         long insuranceDrawn,
-        int listingNumber) {
-    /** Returns whether the market is open, and its index has timed out at the log time {@code timeMs}. */
+        int listingNumber,
+        int maxIndexMovePpm,
+        long unconfirmedPriceTicks,
+        long unconfirmedMoveCount) {
+    /** Returns whether the market is open, and its index is unconfirmed or has timed out at the log time {@code timeMs}. */
     public boolean hasStaleIndex(long timeMs) {
         return mode == MarketMode.OPEN
                 && indexPriceTicks > 0
-                && parameters.indexTimeoutMs() > 0
-                && timeMs - indexTimeMs > parameters.indexTimeoutMs();
+                && (unconfirmedPriceTicks != 0
+                        || (parameters.indexTimeoutMs() > 0 && timeMs - indexTimeMs > parameters.indexTimeoutMs()));
     }
 
     public static List<MarketState> decodeList(DirectBuffer buffer, int offset) {
@@ -80,7 +86,10 @@ public record MarketState(
                     market.openInterestLots(),
                     market.restingOrderCount(),
                     market.insuranceDrawn(),
-                    market.listingNumber()));
+                    market.listingNumber(),
+                    market.maxIndexMovePpm(),
+                    market.unconfirmedPriceTicks(),
+                    market.unconfirmedMoveCount()));
         }
         for (MarketsReplyDecoder.TiersDecoder tier : reply.tiers()) {
             Objects.requireNonNull(tiersByMarket.get(tier.marketId()))

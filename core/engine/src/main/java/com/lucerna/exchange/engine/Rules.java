@@ -364,6 +364,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
+    /** A large move of the index counts only once two keys have reported it, it has lasted, or the administrator confirms it. */
+    public boolean guardsIndex() {
+        return version >= RulesVersion.V7;
+    }
+
     /** A market keeps each past price until its stops have seen it. */
     public boolean queuesPricesForStops() {
         return version >= RulesVersion.V6;

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Publishes the exchange's business totals, which the gateway reads as a client. */
 final class ExchangeMetrics {
-    private record MarketGauges(Gauge mode, Gauge isIndexStale) {}
+    private record MarketGauges(Gauge mode, Gauge isIndexStale, Gauge isIndexUnconfirmed, Gauge unconfirmedMoveCount) {}
 
     private final Map<String, MarketGauges> gaugesBySymbol = new HashMap<>();
     private final Metrics metrics;
@@ -34,7 +34,7 @@ final class ExchangeMetrics {
         deleverageCount = metrics.createGauge("exchange_deleverages", "Deleveraging trades since the genesis");
         epochLengthMs = metrics.createGauge("exchange_epoch_length_ms", "The time between checkpoints");
         oldestIndexAgeMs = metrics.createGauge("exchange_oldest_index_age_ms", "The oldest index of an open market");
-        staleMarketCount = metrics.createGauge("exchange_stale_markets", "Open markets whose index has timed out");
+        staleMarketCount = metrics.createGauge("exchange_stale_markets", "Open markets whose index is stale");
     }
 
     /** Reads the totals, and refreshes the market catalog. */
@@ -77,6 +77,10 @@ final class ExchangeMetrics {
             MarketState state = statesBySymbol.get(symbol);
             gauges.mode().setValue((state == null ? MarketMode.DELISTED : state.mode()).value());
             gauges.isIndexStale().setValue(state != null && state.hasStaleIndex(timeMs) ? 1 : 0);
+            gauges.isIndexUnconfirmed().setValue(state != null && state.unconfirmedPriceTicks() != 0 ? 1 : 0);
+            if (state != null) {
+                gauges.unconfirmedMoveCount().setValue(state.unconfirmedMoveCount());
+            }
         });
     }
 
@@ -85,6 +89,10 @@ final class ExchangeMetrics {
         return new MarketGauges(
                 labeled.createGauge(
                         "market_mode", "0 open, 1 post-only, 2 cancel-only, 3 halted, 4 settling, 5 delisted"),
-                labeled.createGauge("market_is_index_stale", "1 while the market is open and its index has timed out"));
+                labeled.createGauge(
+                        "market_is_index_stale",
+                        "1 while the market is open and its index has timed out or is unconfirmed"),
+                labeled.createGauge("market_is_index_unconfirmed", "1 while a reported price awaits confirmation"),
+                labeled.createGauge("market_unconfirmed_moves", "Moves of the index that have awaited confirmation"));
     }
 }

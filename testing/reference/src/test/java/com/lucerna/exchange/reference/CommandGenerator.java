@@ -54,6 +54,10 @@ final class CommandGenerator {
      * With {@code isCalm}, prices move in small steps and margins are thin, so that accounts cross their limits while the
      * production engine's cached margin bounds stay in use.
      */
+    private double errorFactor = 1;
+
+    private double errorStepFactor = 1;
+
     CommandGenerator(Draws draws, boolean isCalm) {
         this.isCalm = isCalm;
         this.draws = draws;
@@ -199,13 +203,37 @@ final class CommandGenerator {
                 draws.distortValue(Math.round(market.priceTicks * draws.pickOne(0.5, 1.0, 1.0, 1.3))));
     }
 
+    EncodedMessage drawGuardCommand() {
+        SimulatedMarket market = draws.pickElement(markets);
+        return draws.drawChance(0.5)
+                ? Commands.encodeMaxIndexMove(
+                        drawMarketId(0.5), draws.pickOne(-1, 0, 0, 1, 5_000, 30_000, 200_000, 1_000_000, 1_000_001))
+                : Commands.encodeConfirmIndex(
+                        draws.distortInt(market.id) & 0xFFFF,
+                        draws.distortValue(Math.round(market.priceTicks * draws.pickOne(1.0, 1.0, 1.02, errorFactor))));
+    }
+
+    /** Returns the factor of a faulty source's prices. It mostly stays or continues a walk, and sometimes jumps or returns to 1. */
+    double drawErrorFactor() {
+        if (draws.drawChance(0.1)) {
+            errorFactor = draws.pickOne(1.0, 1.0, 1.0, 0.1, 0.7, 0.95, 1.06, 10.0);
+            errorStepFactor = draws.pickOne(1.0, 1.0, 0.99, 0.97, 1.02);
+        }
+        errorFactor *= errorStepFactor;
+        return errorFactor;
+    }
+
     EncodedMessage drawPriceReport() {
+        return drawPriceReport(1);
+    }
+
+    EncodedMessage drawPriceReport(double priceFactor) {
         Map<Integer, Long> prices = new LinkedHashMap<>();
         for (SimulatedMarket market : markets) {
             if (draws.drawChance(0.9)) {
                 prices.put(
                         draws.distortInt(market.id) & 0xFFFF,
-                        draws.distortValue(market.priceTicks + draws.pickOne(0, 0, 1, -1)));
+                        draws.distortValue(Math.round(market.priceTicks * priceFactor) + draws.pickOne(0, 0, 1, -1)));
             }
         }
         return Commands.encodePriceReport(prices);

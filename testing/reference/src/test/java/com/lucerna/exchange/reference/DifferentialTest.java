@@ -53,9 +53,11 @@ final class DifferentialTest {
                         seed + RandomHistory.MAKER_SEED_OFFSET,
                         seed + RandomHistory.OWNER_SEED_OFFSET,
                         seed + RandomHistory.MARGIN_SEED_OFFSET,
-                        seed + RandomHistory.SILENCE_SEED_OFFSET))
-                .filter(seed ->
-                        seed < RandomHistory.SILENCE_SEED_OFFSET || (rulesVersion >= RulesVersion.V6 && seed % 2 == 0))
+                        seed + RandomHistory.SILENCE_SEED_OFFSET,
+                        seed + RandomHistory.GUARD_SEED_OFFSET))
+                .filter(seed -> seed < RandomHistory.SILENCE_SEED_OFFSET
+                        || (rulesVersion >= RulesVersion.V6 && seed % 2 == 0)
+                        || (rulesVersion >= RulesVersion.V7 && seed >= RandomHistory.GUARD_SEED_OFFSET))
                 .filter(seed -> seed < RandomHistory.OWNER_SEED_OFFSET || rulesVersion >= RulesVersion.V5)
                 .filter(seed ->
                         seed < RandomHistory.MAKER_SEED_OFFSET || rulesVersion >= RulesVersion.V5 || seed % 20 == 0)

@@ -62,6 +62,12 @@ final class RandomHistory {
     /** Seeds from this value to {@link #SINGLE_COMMAND_SEED_OFFSET} also draw silent gateways. */
     static final long SILENCE_SEED_OFFSET = 30_000_000_000L;
 
+    /**
+     * Seeds from this value to {@link #SINGLE_COMMAND_SEED_OFFSET} also draw wrong prices and the commands of the index guard. The others
+     * lift its threshold, so that each price gap counts.
+     */
+    static final long GUARD_SEED_OFFSET = 35_000_000_000L;
+
     /** Seeds from this value on have three traders, and at most one command in a batch, so that a check follows each command. */
     static final long SINGLE_COMMAND_SEED_OFFSET = 40_000_000_000L;
 
@@ -116,6 +122,7 @@ final class RandomHistory {
     private final boolean hasMargins;
     private final boolean hasSingleCommands;
     private final boolean hasSilences;
+    private final boolean hasIndexGuard;
     private List<EncodedMessage> clockInputs = List.of();
     private int rulesVersion;
     private long position;
@@ -133,6 +140,7 @@ final class RandomHistory {
         this.budgetProbability = seed >= EXTENDED_SEED_OFFSET ? budgetDraws.pickOne(0.0, 0.3, 0.95) : 0;
         this.hasSingleCommands = seed >= SINGLE_COMMAND_SEED_OFFSET;
         this.hasSilences = seed >= SILENCE_SEED_OFFSET && !hasSingleCommands;
+        this.hasIndexGuard = seed >= GUARD_SEED_OFFSET && !hasSingleCommands;
         this.isCalm = draws.drawChance(hasSingleCommands ? 0.7 : 0.35);
         this.generator = new CommandGenerator(draws, isCalm);
         this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
@@ -180,6 +188,9 @@ final class RandomHistory {
                         budgetDraws.distortInt(budgetDraws.pickOne(1, 1, 1, 4, 20)),
                         budgetDraws.distortInt(budgetDraws.pickOne(0, 1, 30, 100_000)))));
             }
+            if (hasIndexGuard && draws.drawChance(0.6)) {
+                inputs.add(drawGuardInput());
+            }
             for (int count = hasSingleCommands ? 1 : draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
                 EncodedMessage input = ownerCount > 0 && draws.drawChance(0.2) ? drawOwnerInput() : drawInput();
                 sentInputs.add(input);
@@ -187,6 +198,9 @@ final class RandomHistory {
             }
             executeBatch(draws.corruptBytes(EncodedMessage.joinList(inputs)));
             runRandomQuery();
+            if (hasIndexGuard) {
+                executor.answerQuery(0, Queries.encodeMarkets(0));
+            }
             if (hasMakers) {
                 traders.forEach(
                         trader -> executor.answerQuery(trader.accountId, Queries.encodeOrders(0, 20, new byte[0])));
@@ -264,6 +278,9 @@ final class RandomHistory {
                 Limits.INSURANCE_ACCOUNT_ID,
                 generator.drawCashAmount() / draws.pickOne(1, 20, 1_000_000_000)));
         commands.addAll(generator.drawListings());
+        if (!hasIndexGuard && rulesVersion >= RulesVersion.V7) {
+            commands.add(Commands.encodeMaxIndexMove(0, ExchangeDriver.UNLIMITED_INDEX_MOVE_PPM));
+        }
         executeBatch(EncodedMessage.joinList(List.of(encodeLogin(administrator))));
         inputs.addFirst(encodeRequests(
                 administrator, List.of(Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(commands)))));
@@ -325,6 +342,21 @@ final class RandomHistory {
 
     private Stream<Client> findClients(int sessionId, int connectionId) {
         return clients.stream().filter(client -> client.sessionId == sessionId && client.connectionId == connectionId);
+    }
+
+    /** Reports are frequent, so that a large move can last. The first oracle is sometimes wrong. */
+    private EncodedMessage drawGuardInput() {
+        Client client = draws.drawChance(0.08) ? administrator : draws.pickElement(oracles);
+        if (!client.isConnected) {
+            return encodeLogin(client);
+        }
+        if (client.keyId == Limits.ADMIN_KEY_ID) {
+            List<EncodedMessage> commands = List.of(draws.corruptMessage(generator.drawGuardCommand()));
+            return encodeRequests(
+                    client, List.of(Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(commands))));
+        }
+        double errorFactor = client.keyId == oracles.getFirst().keyId ? generator.drawErrorFactor() : 1;
+        return encodeRequests(client, List.of(generator.drawPriceReport(errorFactor)));
     }
 
     private EncodedMessage drawOwnerInput() {

@@ -34,6 +34,7 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMaxIndexMoveEncoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -175,6 +176,11 @@ final class ExchangeDriver implements AutoCloseable {
                 .maxPositionLots(100_000_000);
         market.tiersCount(1).next().minNotional(0).initialMarginPpm(1_000_000 / maxLeverage);
         adminCommands.end(market);
+        // The only source applies a price gap in one report.
+        adminCommands.end(adminCommands
+                .begin(new SetMaxIndexMoveEncoder())
+                .marketId(marketId)
+                .maxIndexMovePpm(1_000_000));
     }
 
     /** Creates an account with a logged-in session and {@code cash}. It is usable after the next batch. */

@@ -9,7 +9,6 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.plan.MarketPlan;
-import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.run.LocalRun;
 import com.lucerna.exchange.loadgen.run.Topology;
 import com.lucerna.exchange.loadgen.run.WorkDirectory;
@@ -91,7 +90,7 @@ public final class DemoCommand implements Subcommand, Runnable {
             }
             testbed.cluster().start();
             var run = new LocalRun(source, testbed, topology, directory, output::println);
-            run.getController().setUpExchange(LISTINGS, RunPlan.MAX_PRICE_SOURCE_COUNT);
+            run.getController().setUpExchange(LISTINGS);
             ApiKey guestKey =
                     run.getController().getSetup().createGuestAccount(GUEST_DEPOSIT * MarketPlan.CASH_UNITS_PER_QUOTE);
             ConsoleServer console = directory.addResource(new ConsoleServer(testbed.cluster(), consolePort));

@@ -96,21 +96,19 @@ public final class Controller implements AutoCloseable {
                 .forEach(ExchangeClient::awaitResult);
     }
 
-    /** Prepares the exchange, with the default listings and one price source. */
+    /** Prepares the exchange, with the default listings. */
     public void setUpExchange() {
-        setUpExchange(
-                context.plan().getMarkets().stream()
-                        .map(MarketPlan::getDefaultListing)
-                        .toList(),
-                1);
+        setUpExchange(context.plan().getMarkets().stream()
+                .map(MarketPlan::getDefaultListing)
+                .toList());
     }
 
     /** Prepares the exchange. The workers start their preload when this ends. */
-    public void setUpExchange(List<MarketPlan.Listing> listings, int priceSourceCount) {
+    public void setUpExchange(List<MarketPlan.Listing> listings) {
         RunPlan plan = context.plan();
         setup.listMarkets(listings);
         setup.createAccounts();
-        List<ClientSession> sources = IntStream.range(0, priceSourceCount)
+        List<ClientSession> sources = IntStream.range(0, RunPlan.PRICE_SOURCE_COUNT)
                 .mapToObj(index -> administrator.openSession(plan.getOracleKeyId(index), 0))
                 .toList();
         priceReporter = new PriceReporter(administrator.getThread(), sources);

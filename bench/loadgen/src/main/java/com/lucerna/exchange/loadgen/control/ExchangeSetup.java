@@ -99,7 +99,7 @@ public final class ExchangeSetup {
                 .setAccount(plan.getReaderAccountId(), 0, MAX_REQUESTS_PER_SECOND)
                 .issueKey(plan.getAuditKeyId(), plan.getReaderAccountId(), Set.of(Scope.ADMIN))
                 .issueKey(plan.getInsuranceKeyId(), Limits.INSURANCE_ACCOUNT_ID, Set.of(Scope.READ));
-        for (int sourceIndex = 0; sourceIndex < RunPlan.MAX_PRICE_SOURCE_COUNT; sourceIndex++) {
+        for (int sourceIndex = 0; sourceIndex < RunPlan.PRICE_SOURCE_COUNT; sourceIndex++) {
             commands.issueKey(plan.getOracleKeyId(sourceIndex), plan.getReaderAccountId(), Set.of(Scope.ORACLE));
         }
         administrator.administer(commands);

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Reports the workload's oracle prices through one or more sources. Methods run on the controller's thread. */
+/** Reports the workload's oracle prices through each source. Methods run on the controller's thread. */
 final class PriceReporter {
     private static final double PRELOAD_INTERVAL_SECONDS = 1;
 

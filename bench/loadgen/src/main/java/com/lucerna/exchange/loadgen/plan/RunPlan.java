@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 
 /** The ids, funds and division of work of one run. Immutable. */
 public final class RunPlan {
-    public static final int MAX_PRICE_SOURCE_COUNT = 3;
+    /** With three keys the median takes a whole price gap in one update, and needs no further confirmation. */
+    public static final int PRICE_SOURCE_COUNT = 3;
 
     private static final int AMPLE_BASE_ORDER_COUNT = 500;
     /** The share of an order's notional that covers adverse prices, on top of its initial margin. */
@@ -122,7 +123,7 @@ public final class RunPlan {
 
     /** Returns the key that reads the insurance fund's account. */
     public int getInsuranceKeyId() {
-        return getOracleKeyId(MAX_PRICE_SOURCE_COUNT);
+        return getOracleKeyId(PRICE_SOURCE_COUNT);
     }
 
     /** Returns the key that lists the offline accounts. */

@@ -44,6 +44,7 @@ import picocli.CommandLine.Parameters;
             ReplaceCertificateCommand.class,
             SetMarketCommand.class,
             SetModeCommand.class,
+            ConfirmIndexCommand.class,
             SettleMarketCommand.class,
             InsuranceCommands.Show.class,
             InsuranceCommands.SetCap.class,

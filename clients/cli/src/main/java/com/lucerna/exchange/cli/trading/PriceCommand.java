@@ -1,5 +1,6 @@
 package com.lucerna.exchange.cli.trading;
 
+import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.MarketParameters;
@@ -21,6 +22,12 @@ public final class PriceCommand extends TraderCommand implements Subcommand {
     int runCommand(ExchangeClient client) {
         MarketParameters market = MarketDirectory.read(client).getMarket(symbol);
         var report = new Commands().reportPrices(new int[] {market.marketId()}, new long[] {market.toTicks(price)});
-        return reportResult(client.execute(report), "reported " + market.symbol() + " " + price.toPlainString());
+        CommandResult result = client.execute(report);
+        String message = "reported " + market.symbol() + " " + price.toPlainString();
+        if (result.isOk() && MarketDirectory.read(client).getMarketState(symbol).unconfirmedPriceTicks() != 0) {
+            message += "; the move counts once a second key reports it, the only key repeats it after 3 s,"
+                    + " or 'lucerna admin confirm-index' confirms it";
+        }
+        return reportResult(result, message);
     }
 }

@@ -7,6 +7,8 @@ import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.MarketParameters.MarginTier;
 import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.config.ConfigChecks;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.Hosts;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.math.BigDecimal;
@@ -27,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class SetMarketCommand extends SignedCommand {
     private static final BigDecimal NANO = new BigDecimal("0.000000001");
     private static final int MILLION = 1_000_000;
+    private static final String MAX_INDEX_MOVE_KEY = "max_index_move_ppm";
 
     @Parameters(index = "0", paramLabel = "MARKET")
     private String symbol = "";
@@ -71,8 +74,27 @@ final class SetMarketCommand extends SignedCommand {
             new TreeMap<>(leverageByNotional)
                     .forEach((notional, leverage) -> tiers.add(TomlFiles.toTree(createTier(notional, leverage))));
         }
-        commands.setMarket(TomlFiles.convertTree(fields, MarketParameters.class, "market " + symbol));
-        return fields.toPrettyString();
+        fields.remove(MAX_INDEX_MOVE_KEY);
+        MarketParameters parameters = TomlFiles.convertTree(fields, MarketParameters.class, "market " + symbol);
+        commands.setMarket(parameters);
+        long maxIndexMovePpm = overrides.getOrDefault(MAX_INDEX_MOVE_KEY, (long)
+                markets.findMarket(symbol).map(MarketState::maxIndexMovePpm).orElse(0));
+        if (overrides.containsKey(MAX_INDEX_MOVE_KEY)) {
+            // These checks precede both commands, because a rejection of the second would not undo the first.
+            ConfigChecks.checkRange(MAX_INDEX_MOVE_KEY, maxIndexMovePpm, 0, MILLION);
+            ConfirmIndexCommand.checkRulesVersion(client, MAX_INDEX_MOVE_KEY);
+            commands.setMaxIndexMove(parameters.marketId(), (int) maxIndexMovePpm);
+        }
+        return fields.put(MAX_INDEX_MOVE_KEY, maxIndexMovePpm).toPrettyString();
+    }
+
+    /** An exchange on separate hosts is a real one, whose prices must not depend on one source. */
+    static int selectMinSourceCount(Deployment deployment) {
+        List<String> operatorHosts = deployment.listGenerations().stream()
+                .flatMap(generation -> deployment.loadCluster(generation).operators().stream())
+                .map(operator -> operator.host())
+                .toList();
+        return Hosts.isSingleMachine(deployment.exchange().registry().host(), operatorHosts) ? 1 : 2;
     }
 
     private static MarginTier createTier(BigDecimal minNotional, int leverage) {
@@ -103,7 +125,7 @@ final class SetMarketCommand extends SignedCommand {
                 /* maxPriceTicks= */ 0,
                 /* maxOpenInterestLots= */ 0,
                 /* maxBasisPpm= */ 5_000,
-                /* minSourceCount= */ 1,
+                selectMinSourceCount(deploymentOption.loadDeployment()),
                 List.of(createTier(BigDecimal.ZERO, 10)));
     }
 }

@@ -39,6 +39,6 @@ class MarketDirectoryTest {
     private static MarketState createMarket(int marketId) {
         var parameters = new MarketParameters(
                 marketId, "M" + marketId, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
-        return new MarketState(parameters, MarketMode.OPEN, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        return new MarketState(parameters, MarketMode.OPEN, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     }
 }

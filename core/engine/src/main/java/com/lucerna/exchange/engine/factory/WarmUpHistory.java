@@ -229,14 +229,17 @@ final class WarmUpHistory {
         commands.end(order.clientOrderId(clientOrderId));
     }
 
+    /** The second key confirms a large move. */
     private void reportPrices() {
-        ReportPricesEncoder report = commands.begin(new ReportPricesEncoder());
-        ReportPricesEncoder.PricesEncoder prices = report.pricesCount(MARKET_COUNT);
-        for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
-            prices.next().marketId(marketId).priceTicks(indexTicks);
+        for (int keyId = FIRST_ACCOUNT_ID; keyId < FIRST_ACCOUNT_ID + 2; keyId++) {
+            ReportPricesEncoder report = commands.begin(new ReportPricesEncoder());
+            ReportPricesEncoder.PricesEncoder prices = report.pricesCount(MARKET_COUNT);
+            for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
+                prices.next().marketId(marketId).priceTicks(indexTicks);
+            }
+            commands.end(report);
+            sendCommands(keyId);
         }
-        commands.end(report);
-        sendCommands(FIRST_ACCOUNT_ID);
     }
 
     private void addLogin(int keyId) {

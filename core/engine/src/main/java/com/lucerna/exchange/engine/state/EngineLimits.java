@@ -75,6 +75,7 @@ public final class EngineLimits {
     public static final int REDUCED_WINDOW_SIZE = 32;
     public static final int MAX_TIERS = 8;
     public static final int MAX_PRICE_SOURCES = 16;
+    public static final int MAX_WAITING_REPORTS = 6;
 
     /** At this count of nonzero positions and armed dead-man switches, commands that could add one are refused. */
     static final int MAX_POSITIONS_AND_SWITCHES = 1 << 26;

@@ -166,7 +166,7 @@ public final class Market {
         return timeoutMs == 0 || (nowMs - timeMs <= timeoutMs && !precedesOutageEnd(timeMs));
     }
 
-    boolean precedesOutageEnd(long timeMs) {
+    public boolean precedesOutageEnd(long timeMs) {
         long outageEndMs = MarketRecord.OUTAGE_END_TIME_MS.get(record);
         return outageEndMs != 0 && timeMs < outageEndMs;
     }
@@ -176,8 +176,13 @@ public final class Market {
         return precedesOutageEnd(MarketRecord.INDEX_TIME_MS.get(record));
     }
 
+    public boolean hasUnconfirmedPrice() {
+        return MarketRecord.UNCONFIRMED_PRICE_TICKS.get(record) != 0;
+    }
+
     public boolean hasFreshIndex(long nowMs) {
         return MarketRecord.INDEX_PRICE_TICKS.get(record) != 0
+                && !hasUnconfirmedPrice()
                 && isFresh(MarketRecord.INDEX_TIME_MS.get(record), nowMs);
     }
 
@@ -188,7 +193,7 @@ public final class Market {
     /** Returns the last time at which a market that has an index is live, or -1 if there is none. */
     long getLiveUntilMs() {
         long indexTimeMs = MarketRecord.INDEX_TIME_MS.get(record);
-        if (!hasMode(MarketMode.OPEN) || !isFresh(indexTimeMs, indexTimeMs)) {
+        if (!hasMode(MarketMode.OPEN) || hasUnconfirmedPrice() || !isFresh(indexTimeMs, indexTimeMs)) {
             return -1;
         }
         long timeoutMs = MarketRecord.INDEX_TIMEOUT_MS.get(record);

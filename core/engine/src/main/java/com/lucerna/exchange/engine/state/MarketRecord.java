@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** A market's parameters, prices and funding. */
 public final class MarketRecord {
-    public static final Layout LAYOUT = new Layout("market", 1024);
+    public static final Layout LAYOUT = new Layout("market", 2048);
 
     public static final Field.Uint16 MARKET_ID = LAYOUT.addUint16("marketId");
     public static final Field.Uint8 MODE = LAYOUT.addUint8("mode");
@@ -125,7 +125,41 @@ public final class MarketRecord {
     static final Field.Int64 MARK_HEAD_NUMBER = LAYOUT.addInt64("markHeadNumber");
     static final Field.Int64 LAST_PRICE_HEAD_NUMBER = LAYOUT.addInt64("lastPriceHeadNumber");
 
+    /** The threshold of the index guard, or 0 for its default. */
+    public static final Field.Int32 MAX_INDEX_MOVE_PPM = LAYOUT.addInt32("maxIndexMovePpm");
+
+    /** A reported price that awaits confirmation, or 0. The index is not fresh while there is one. */
+    public static final Field.Int32 UNCONFIRMED_PRICE_TICKS = LAYOUT.addInt32("unconfirmedPriceTicks");
+
+    public static final Field.Int64 UNCONFIRMED_MOVE_COUNT = LAYOUT.addInt64("unconfirmedMoveCount");
+
+    /** The lowest and the highest index of a period. */
+    public record IndexRange(Field.Int32 lowTicks, Field.Int32 highTicks) {}
+
+    /** The steady time at which the period of {@link #INDEX_RANGE} ends, or 0 if both ranges are void. */
+    public static final Field.Int64 INDEX_RANGE_END_MS = LAYOUT.addInt64("indexRangeEndMs");
+
+    public static final IndexRange INDEX_RANGE = addIndexRange("indexRange");
+    public static final IndexRange PREVIOUS_INDEX_RANGE = addIndexRange("previousIndexRange");
+
+    /** The only source has been at least as far from the index as this price since this steady time. */
+    public record WaitingReport(Field.Int64 timeMs, Field.Int32 priceTicks) {}
+
+    public static final Field.Int32 WAITING_REPORT_COUNT = LAYOUT.addInt32("waitingReportCount");
+
+    /** Oldest first. Unused ones are zero. */
+    public static final List<WaitingReport> WAITING_REPORTS = IntStream.range(0, EngineLimits.MAX_WAITING_REPORTS)
+            .mapToObj(i -> new WaitingReport(
+                    LAYOUT.addInt64("waitingReport" + i + ".timeMs"),
+                    LAYOUT.addInt32("waitingReport" + i + ".priceTicks")))
+            .toList();
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(
+                    RulesVersion.V7,
+                    LAYOUT.getFields().stream()
+                            .dropWhile(field -> !field.equals(MAX_INDEX_MOVE_PPM))
+                            .toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, MARK_HEAD_NUMBER, LAST_PRICE_HEAD_NUMBER)
             .introduceFields(RulesVersion.V6, QUEUED_MARKS_TICKS.toArray(Field[]::new))
             .introduceFields(RulesVersion.V6, QUEUED_LAST_PRICES_TICKS.toArray(Field[]::new))
@@ -146,6 +180,10 @@ public final class MarketRecord {
     private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);
 
     private MarketRecord() {}
+
+    private static IndexRange addIndexRange(String name) {
+        return new IndexRange(LAYOUT.addInt32(name + ".lowTicks"), LAYOUT.addInt32(name + ".highTicks"));
+    }
 
     private static List<Field.Int32> addPriceQueue(String name) {
         return IntStream.range(0, PriceQueue.CAPACITY)

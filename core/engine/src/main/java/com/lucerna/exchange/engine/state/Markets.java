@@ -186,6 +186,13 @@ public final class Markets {
         indexLiveTime(market);
     }
 
+    /** Makes the index of a writable market stale until the next is set, because {@code priceTicks} awaits confirmation. */
+    public void setUnconfirmedPrice(Market market, int priceTicks) {
+        MarketRecord.UNCONFIRMED_MOVE_COUNT.add(market.record, market.hasUnconfirmedPrice() ? 0 : 1);
+        MarketRecord.UNCONFIRMED_PRICE_TICKS.set(market.record, priceTicks);
+        indexLiveTime(market);
+    }
+
     /** Returns the markets in the mode {@code SETTLING}, by id. The caller must not modify the array. */
     public Market[] getSettlingMarkets() {
         return settlingMarkets;

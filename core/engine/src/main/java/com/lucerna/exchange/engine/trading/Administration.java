@@ -28,6 +28,7 @@ import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
+import com.lucerna.exchange.protocol.sbe.ConfirmIndexDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
@@ -39,6 +40,7 @@ import com.lucerna.exchange.protocol.sbe.SetFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMaxIndexMoveDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleMarketDecoder;
@@ -59,6 +61,7 @@ final class Administration {
     private final InputBuffer input;
     private final SignatureVerifier verifier;
     private final ApiKeys keys;
+    private final PriceOracle oracle;
     private final Funding funding;
     private final MarketListing listing;
     private final MarketModes modes;
@@ -78,6 +81,7 @@ final class Administration {
         this.outputBudget = outputBudget;
         this.verifier = verifier;
         this.keys = keys;
+        this.oracle = oracle;
         this.funding = funding;
         this.modes = modes;
         this.input = input;
@@ -151,6 +155,10 @@ final class Administration {
                 keys.revokeIssuedKey(
                         input.wrapDecoder(new RevokeKeyDecoder(), message).keyId(), senderKeyId);
             case SetMarketDecoder.TEMPLATE_ID -> listing.setMarket(input.wrapDecoder(new SetMarketDecoder(), message));
+            case SetMaxIndexMoveDecoder.TEMPLATE_ID ->
+                listing.setMaxIndexMove(input.wrapDecoder(new SetMaxIndexMoveDecoder(), message));
+            case ConfirmIndexDecoder.TEMPLATE_ID ->
+                oracle.confirmIndex(input.wrapDecoder(new ConfirmIndexDecoder(), message));
             case SetMarketModeDecoder.TEMPLATE_ID ->
                 modes.setMarketMode(input.wrapDecoder(new SetMarketModeDecoder(), message));
             case SettleMarketDecoder.TEMPLATE_ID ->

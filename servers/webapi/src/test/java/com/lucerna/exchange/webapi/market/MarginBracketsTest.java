@@ -71,6 +71,6 @@ final class MarginBracketsTest {
     static Market createMarket(List<MarketParameters.MarginTier> tiers) {
         var parameters = new MarketParameters(
                 1, "TEST", 10_000_000, 1_000_000_000, 0, 0, 0, 0, 0, 0, 0, 0, 0, 100, 100, 100_000, 100, 0, 1, tiers);
-        return new Market(new MarketState(parameters, MarketMode.OPEN, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+        return new Market(new MarketState(parameters, MarketMode.OPEN, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
     }
 }

@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.sbe.AdjustMarginEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.ConfirmIndexEncoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.SetInsuranceCapEncoder;
 import com.lucerna.exchange.protocol.sbe.SetLeverageEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarginModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMaxIndexMoveEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleMarketEncoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
@@ -130,6 +132,17 @@ public final class Commands {
     public static EncodedMessage encodeInsuranceCap(int capPpm, long windowMs) {
         return EncodedMessage.encodeMessage(
                 new SetInsuranceCapEncoder(), command -> command.capPpm(capPpm).windowMs(windowMs));
+    }
+
+    public static EncodedMessage encodeMaxIndexMove(int marketId, int maxIndexMovePpm) {
+        return EncodedMessage.encodeMessage(
+                new SetMaxIndexMoveEncoder(),
+                command -> command.marketId(marketId).maxIndexMovePpm(maxIndexMovePpm));
+    }
+
+    public static EncodedMessage encodeConfirmIndex(int marketId, long priceTicks) {
+        return EncodedMessage.encodeMessage(
+                new ConfirmIndexEncoder(), command -> command.marketId(marketId).priceTicks(priceTicks));
     }
 
     public static EncodedMessage encodeSettleMarket(int marketId, long priceTicks) {

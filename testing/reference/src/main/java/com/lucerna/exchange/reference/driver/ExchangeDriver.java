@@ -2,11 +2,13 @@ package com.lucerna.exchange.reference.driver;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import java.util.ArrayList;
@@ -25,6 +27,10 @@ public final class ExchangeDriver implements AutoCloseable {
     public static final int TRADER_SCOPES = 0b1111;
 
     public static final long START_TIME_MS = 1_800_000_000_000L;
+
+    /** The threshold of the index guard at which all prices agree. */
+    public static final int UNLIMITED_INDEX_MOVE_PPM = 1_000_000;
+
     private static final int MAX_DRAIN_BATCHES = 10_000;
 
     private final BatchExecutor executor;
@@ -37,6 +43,7 @@ public final class ExchangeDriver implements AutoCloseable {
     private long timeMs = START_TIME_MS;
     private long adminSequence;
     private long depositNumber;
+    private boolean keepsIndexGuard;
 
     public ExchangeDriver(BatchExecutor executor) {
         this.executor = executor;
@@ -205,10 +212,35 @@ public final class ExchangeDriver implements AutoCloseable {
                 .getFirst();
     }
 
+    /** Leaves the markets' {@code maxIndexMovePpm} to the caller. Otherwise the driver lifts it before a report, so that one key applies a price gap. */
+    public void keepIndexGuard() {
+        keepsIndexGuard = true;
+    }
+
     /** Encodes commands under the key's next sequence numbers, and confirms all earlier results. */
     public EncodedMessage encodeNextRequests(int keyId, List<EncodedMessage> commands) {
+        if (!keepsIndexGuard && commands.stream().anyMatch(this::reportsGuardedMarket)) {
+            administerExchange(Commands.encodeMaxIndexMove(0, UNLIMITED_INDEX_MOVE_PPM));
+        }
         long lastSequence = lastSequences.merge(keyId, (long) commands.size(), Long::sum);
         return encodeRequests(keyId, lastSequence - commands.size() + 1, commands);
+    }
+
+    private boolean reportsGuardedMarket(EncodedMessage command) {
+        if (command.getLength() >= Messages.HEADER_BYTES
+                && command.createDecoder() instanceof ReportPricesDecoder report
+                && queryExchange().rulesVersion() >= RulesVersion.V7) {
+            for (ReportPricesDecoder.PricesDecoder entry : report.prices()) {
+                if (entry.marketId() != 0
+                        && executor.answerQuery(0, Queries.encodeMarkets(entry.marketId()))
+                                        .createDecoder()
+                                instanceof MarketsReplyDecoder reply
+                        && reply.markets().next().maxIndexMovePpm() != UNLIMITED_INDEX_MOVE_PPM) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Encodes commands from {@code firstSequence} on the key's present connection. */

@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.AccountChangedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
+import com.lucerna.exchange.protocol.sbe.ConfirmIndexDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.KeyRevokedOutputEncoder;
@@ -27,6 +28,7 @@ import com.lucerna.exchange.protocol.sbe.SetFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.SetInsuranceCapDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMaxIndexMoveDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleMarketDecoder;
@@ -112,6 +114,13 @@ final class Administration {
                 revokeKey(senderKeyId, command.keyId());
             }
             case SetMarketDecoder command -> setMarket(MarketParameters.decodeCommand(command));
+            case SetMaxIndexMoveDecoder command -> {
+                List<Market> markets = state.selectMarkets(command.marketId());
+                checkRange(SetMaxIndexMoveDecoder.maxIndexMovePpmId(), command.maxIndexMovePpm(), 0, 1_000_000);
+                markets.forEach(market -> market.guard.maxMovePpm = command.maxIndexMovePpm());
+            }
+            case ConfirmIndexDecoder command ->
+                pricing.confirmIndex(state.getMarket(command.marketId()), command.priceTicks());
             case SetMarketModeDecoder command -> {
                 List<Market> markets = state.selectMarkets(command.marketId());
                 checkField(

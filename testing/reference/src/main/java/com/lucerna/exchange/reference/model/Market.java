@@ -28,6 +28,7 @@ final class Market {
     final long unit;
     final long maxPriceTicks;
     final Map<Integer, Source> sources = new TreeMap<>();
+    final IndexGuard guard = new IndexGuard();
     final List<Long> premiumSamplesPpb = new ArrayList<>();
     /** The sides whose deleveraging queue the next ranking pass builds. */
     final Set<Side> requestedQueues = EnumSet.noneOf(Side.class);
@@ -175,7 +176,7 @@ final class Market {
     }
 
     boolean hasFreshIndex(long nowMs) {
-        return indexTicks != 0 && isFresh(indexTimeMs, nowMs);
+        return indexTicks != 0 && guard.unconfirmedTicks == 0 && isFresh(indexTimeMs, nowMs);
     }
 
     boolean isLive(long nowMs) {

@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.AssignFeeTierDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.ConfirmIndexDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.CreateSubAccountDecoder;
 import com.lucerna.exchange.protocol.sbe.DeleteKeyDecoder;
@@ -59,6 +60,7 @@ import com.lucerna.exchange.protocol.sbe.SetLeverageDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarginModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMaxIndexMoveDecoder;
 import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionDecoder;
 import com.lucerna.exchange.protocol.sbe.SetRiskLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetTradingStateDecoder;
@@ -170,6 +172,9 @@ final class MessageValidator {
                 || decoder instanceof UpdateRiskLimitsDecoder
                 || decoder instanceof SilentGatewaysInputDecoder) {
             return version < 5 ? -1 : decoder.sbeBlockLength();
+        }
+        if (decoder instanceof SetMaxIndexMoveDecoder || decoder instanceof ConfirmIndexDecoder) {
+            return version < 6 ? -1 : decoder.sbeBlockLength();
         }
         if (decoder instanceof UpdateListenKeyDecoder) {
             return version < 4 ? -1 : decoder.sbeBlockLength();

@@ -11,10 +11,12 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** Derives the index, the mark and the funding rate. */
 final class Pricing {
@@ -69,20 +71,47 @@ final class Pricing {
     }
 
     private void updateIndex(Market market) {
-        long[] freshPrices = market.sources.values().stream()
+        long[] freshPrices = listFreshPrices(market);
+        if (freshPrices.length < market.parameters.minSourceCount) {
+            return;
+        }
+        if (state.hasRules(RulesVersion.V7)) {
+            market.guard.selectIndex(market, freshPrices, state.steadyMs).ifPresent(index -> setIndex(market, index));
+        } else {
+            setIndex(market, computeMedian(freshPrices));
+        }
+    }
+
+    void confirmIndex(Market market, long priceTicks) {
+        require(!market.isRetired(), ResultCode.MARKET_MODE);
+        require(market.isValidPrice(priceTicks), ResultCode.INVALID_PRICE);
+        LongPredicate isConfirmed = sourceTicks -> market.guard.areInAgreement(market, sourceTicks, priceTicks);
+        require(Arrays.stream(listFreshPrices(market)).anyMatch(isConfirmed), ResultCode.INVALID_PRICE);
+        market.sources.values().removeIf(source -> !isConfirmed.test(source.priceTicks()));
+        market.guard.clearHistory();
+        setIndex(market, computeMedian(listFreshPrices(market)));
+    }
+
+    private long[] listFreshPrices(Market market) {
+        return market.sources.values().stream()
                 .filter(source -> market.isFresh(source.timeMs(), state.steadyMs))
                 .mapToLong(Market.Source::priceTicks)
                 .sorted()
                 .toArray();
-        if (freshPrices.length < market.parameters.minSourceCount) {
-            return;
-        }
+    }
+
+    private static long computeMedian(long[] sortedPrices) {
+        return (sortedPrices[(sortedPrices.length - 1) / 2] + sortedPrices[sortedPrices.length / 2]) / 2;
+    }
+
+    private void setIndex(Market market, long indexTicks) {
         margins.releaseCollateral(market);
         boolean wasCurrent = PriceQueues.isCurrent(state, market);
         boolean wasFresh = market.hasFreshIndex(state.steadyMs);
         long previousMarkTicks = market.markTicks;
         boolean wasStale = state.staleMarks.isStale(market);
-        market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
+        market.indexTicks = indexTicks;
+        market.guard.unconfirmedTicks = 0;
         market.indexTimeMs = state.steadyMs;
 
         if (market.mode == MarketMode.OPEN
@@ -155,6 +184,8 @@ final class Pricing {
         market.sources.clear();
         market.basisMilliTicks = 0;
         market.indexTicks = priceTicks;
+        market.guard.unconfirmedTicks = 0;
+        market.guard.clearHistory();
         if (state.hasRules(RulesVersion.V4)) {
             market.premiumSamplesPpb.clear();
         }

@@ -303,6 +303,9 @@ final class QueryReplies {
                     .maxBasisPpm(parameters.maxBasisPpm)
                     .minSourceCount(parameters.minSourceCount)
                     .listingNumber(market.listingNumber)
+                    .maxIndexMovePpm(market.guard.maxMovePpm)
+                    .unconfirmedPriceTicks(market.guard.unconfirmedTicks)
+                    .unconfirmedMoveCount(market.guard.unconfirmedCount)
                     .insuranceDrawn(state.insurance.getDrawnAmount(market.id))
                     .indexTimeMs(market.indexTimeMs == 0 ? 0 : state.nowMs - (state.steadyMs - market.indexTimeMs));
         }

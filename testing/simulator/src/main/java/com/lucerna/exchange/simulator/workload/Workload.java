@@ -227,6 +227,7 @@ public final class Workload {
     public void addVolatileMarket() {
         boolean wasTrading = isTrading;
         isTrading = false;
+        allowPriceGaps();
         var market = new VolatileMarket(scheduler.getRandom().split());
         for (Trader trader : traders) {
             trader.setVolatileMarket(market);
@@ -239,6 +240,12 @@ public final class Workload {
         volatileMarket = market;
         repeatWhileTrading(1_500, market::drawGap);
         isTrading = wasTrading;
+    }
+
+    /** Lifts the threshold of the index guard, so that one report of the only oracle applies a price gap. It needs rules version 7. */
+    public void allowPriceGaps() {
+        var commands = new AdminCommands().setMaxIndexMove(0, 1_000_000);
+        submitUntilAcknowledged(administrator, () -> new Commands().administer(commands, signer, 2));
     }
 
     /** Returns the exchange's count at the final check. */

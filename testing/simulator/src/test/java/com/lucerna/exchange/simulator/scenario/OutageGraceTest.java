@@ -126,6 +126,7 @@ class OutageGraceTest {
 
     private static void openPosition(Simulation simulation) {
         simulation.waitUntilHealthy();
+        simulation.workload.allowPriceGaps();
         simulation.workload.reportPrice(1, 10_000);
         for (long lots = 0; lots < POSITION_LOTS; lots += 100 * 1_000) {
             simulation.workload.sendOrders(2, new OrderRequest().setLimit(1, Side.SELL, 10_000, 1_000), 100);

@@ -120,6 +120,7 @@ final class FeatureFaultTest {
         exchange.start();
         administer(new AdminCommands()
                 .setMarket(TestExchange.createMarket(MARKET_ID, SYMBOL, 0))
+                .setMaxIndexMove(MARKET_ID, TestExchange.UNLIMITED_INDEX_MOVE_PPM)
                 .setAccount(ORACLE_ID, 0, 0)
                 .issueKey(ORACLE_ID, ORACLE_ID, Set.of(Scope.ORACLE)));
         makerId = createTrader(AMPLE_DEPOSIT);

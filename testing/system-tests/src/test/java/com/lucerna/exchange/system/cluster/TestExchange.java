@@ -32,6 +32,9 @@ import java.util.Set;
 public final class TestExchange implements AutoCloseable {
     public static final int MARKET_ID = 1;
     public static final long PRICE_TICKS = 100_000;
+    /** Lets one report of one key apply any price gap. */
+    public static final int UNLIMITED_INDEX_MOVE_PPM = 1_000_000;
+
     /** For the start and the recovery of servers on a slow machine with two cores. */
     public static final Duration TIMEOUT = Duration.ofSeconds(90);
 

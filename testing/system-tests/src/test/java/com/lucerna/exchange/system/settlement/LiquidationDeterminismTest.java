@@ -47,6 +47,8 @@ class LiquidationDeterminismTest {
                             "-Xmx" + (1024 + 300 * node.id()) + "m",
                             "-XX:TieredStopAtLevel=" + (node.id() == 0 ? 1 : 4)));
             trading.startTrading();
+            trading.exchange.administer(
+                    new AdminCommands().setMaxIndexMove(TestExchange.MARKET_ID, TestExchange.UNLIMITED_INDEX_MOVE_PPM));
             openPositions(trading);
             placeOrder(trading.buyer, Side.BUY, CRASH_PRICE_TICKS, ABSORBED_ACCOUNT_COUNT * POSITION_LOTS);
 

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher.status;
 
+import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.launcher.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,6 +35,10 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
                         new Alarm("withdrawals", "They are paused until 'lucerna admin set-withdrawals open'.", false));
             }
             markets.markets().stream()
+                    .filter(market -> market.unconfirmedPriceTicks() != 0)
+                    .forEach(market -> alarms.add(
+                            new Alarm(market.parameters().symbol(), describeUnconfirmedPrice(market), true)));
+            markets.markets().stream()
                     .filter(market -> market.hasStaleIndex(markets.timeMs()))
                     .forEach(market -> alarms.add(new Alarm(
                             market.parameters().symbol(),
@@ -46,6 +51,14 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
         }
         alarms.sort(Comparator.comparing(Alarm::isOnTradingPath).reversed());
         return alarms;
+    }
+
+    private static String describeUnconfirmedPrice(MarketState market) {
+        return "The reported price="
+                + market.parameters().toPrice(market.unconfirmedPriceTicks()).toPlainString()
+                + " awaits confirmation; the last index="
+                + market.parameters().toPrice(market.indexPriceTicks()).toPlainString()
+                + ". See 'lucerna admin confirm-index'.";
     }
 
     private static String describeSource(Node node, int activeGeneration) {

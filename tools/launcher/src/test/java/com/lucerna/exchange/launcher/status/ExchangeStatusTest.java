@@ -118,7 +118,7 @@ class ExchangeStatusTest {
         addOperator("LEADER");
         var parameters =
                 new MarketParameters(1, "TEST-USD", 1, 1, 0, 0, 0, 0, 0, 0, 0, 500, 0, 1, 1, 0, 0, 0, 1, List.of());
-        var market = new MarketState(parameters, mode, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        var market = new MarketState(parameters, mode, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         ExchangeStatus status =
                 ExchangeStatus.fromReports(createReport(), List.of(), new MarketReport(1000, List.of(market), false));

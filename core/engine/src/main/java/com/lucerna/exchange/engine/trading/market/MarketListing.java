@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.FeeRates;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder.TiersDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMaxIndexMoveDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,19 @@ public final class MarketListing {
         state.markets.reloadParameters(market);
         oracle.applyCaps(market, previousMarginPpm);
         state.requestRiskScan();
+        return ResultCode.OK;
+    }
+
+    public ResultCode setMaxIndexMove(SetMaxIndexMoveDecoder command) {
+        Market[] markets = state.markets.selectMarkets(command.marketId());
+        if (markets == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        checkRange(SetMaxIndexMoveDecoder.maxIndexMovePpmId(), command.maxIndexMovePpm(), 0, Arithmetic.MILLION);
+        for (Market market : markets) {
+            market.prepareWrite();
+            MarketRecord.MAX_INDEX_MOVE_PPM.set(market.record, command.maxIndexMovePpm());
+        }
         return ResultCode.OK;
     }
 

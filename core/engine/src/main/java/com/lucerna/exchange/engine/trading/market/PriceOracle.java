@@ -18,6 +18,7 @@ import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.IsolatedMargin;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.sbe.ConfirmIndexDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -70,6 +71,34 @@ public final class PriceOracle {
         return code;
     }
 
+    /** The administrator selects among the sources, and so cannot set a price that none of them reports. */
+    public ResultCode confirmIndex(ConfirmIndexDecoder command) {
+        Market market = state.markets.findMarket(command.marketId());
+        if (market == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        if (market.isRetired()) {
+            return ResultCode.MARKET_MODE;
+        }
+        int priceTicks = (int) command.priceTicks();
+        if (!market.isValidPrice(command.priceTicks())
+                || Arrays.stream(freshPrices, 0, sortFreshPrices(market))
+                        .noneMatch(sourceTicks -> IndexGuard.areInAgreement(market, sourceTicks, priceTicks))) {
+            return ResultCode.INVALID_PRICE;
+        }
+        market.prepareWrite();
+        for (int i = MarketRecord.SOURCE_COUNT.get(market.record) - 1; i >= 0; i--) {
+            int sourceTicks = MarketRecord.SOURCES.get(i).priceTicks().get(market.record);
+            if (!IndexGuard.areInAgreement(market, sourceTicks, priceTicks)) {
+                removeSource(market.record, i);
+            }
+        }
+        IndexGuard.clearHistory(market);
+        int freshCount = sortFreshPrices(market);
+        setIndex(market, IndexGuard.computeMean(freshPrices[(freshCount - 1) / 2], freshPrices[freshCount / 2]));
+        return ResultCode.OK;
+    }
+
     /** Returns whether the mark ignores the index, so that positions that cannot be liquidated neither gain nor lose. */
     boolean isMarkFrozen(Market market) {
         return !market.hasMode(MarketMode.OPEN)
@@ -100,6 +129,8 @@ public final class PriceOracle {
         }
         MarketRecord.BASIS_MILLITICKS.set(market.record, 0);
         MarketRecord.INDEX_PRICE_TICKS.set(market.record, priceTicks);
+        MarketRecord.UNCONFIRMED_PRICE_TICKS.set(market.record, 0);
+        IndexGuard.clearHistory(market);
         if (state.getRules().clearsFundingSamplesOnPriceOverride()) {
             Funding.clearSamples(market);
         }
@@ -150,25 +181,44 @@ public final class PriceOracle {
     }
 
     private void updatePrices(Market market) {
-        long record = market.record;
-        long nowMs = state.getSteadyMs();
-        int freshCount = 0;
-        for (int i = 0; i < MarketRecord.SOURCE_COUNT.get(record); i++) {
-            MarketRecord.Source source = MarketRecord.SOURCES.get(i);
-            if (market.isFresh(source.timeMs().get(record), nowMs)) {
-                freshPrices[freshCount++] = source.priceTicks().get(record);
-            }
-        }
-        if (freshCount < MarketRecord.MIN_SOURCE_COUNT.get(record)) {
+        int freshCount = sortFreshPrices(market);
+        if (freshCount < MarketRecord.MIN_SOURCE_COUNT.get(market.record)) {
             return;
         }
+        int lowTicks = freshPrices[(freshCount - 1) / 2];
+        int highTicks = freshPrices[freshCount / 2];
+        int indexTicks = state.getRules().guardsIndex()
+                ? IndexGuard.selectIndex(market, freshCount, lowTicks, highTicks, state.getSteadyMs())
+                : IndexGuard.computeMean(lowTicks, highTicks);
+        if (indexTicks == IndexGuard.WITHHELD) {
+            state.markets.setUnconfirmedPrice(market, IndexGuard.selectFartherPrice(market, lowTicks, highTicks));
+        } else {
+            setIndex(market, indexTicks);
+        }
+    }
+
+    /** Writes the prices of the market's fresh sources to {@link #freshPrices} in ascending order, and returns their count. */
+    private int sortFreshPrices(Market market) {
+        int freshCount = 0;
+        for (int i = 0; i < MarketRecord.SOURCE_COUNT.get(market.record); i++) {
+            MarketRecord.Source source = MarketRecord.SOURCES.get(i);
+            if (market.isFresh(source.timeMs().get(market.record), state.getSteadyMs())) {
+                freshPrices[freshCount++] = source.priceTicks().get(market.record);
+            }
+        }
         Arrays.sort(freshPrices, 0, freshCount);
-        long indexTicks = ((long) freshPrices[(freshCount - 1) / 2] + freshPrices[freshCount / 2]) / 2;
+        return freshCount;
+    }
+
+    private void setIndex(Market market, int indexTicks) {
+        long record = market.record;
+        long nowMs = state.getSteadyMs();
         boolean wasCurrent = state.queuesPrices(market);
         boolean wasFresh = market.hasFreshIndex(nowMs);
         isolatedMargin.releaseCollateral(market);
         boolean wasStale = StaleMarks.isStale(state, market);
-        MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
+        MarketRecord.INDEX_PRICE_TICKS.set(record, indexTicks);
+        MarketRecord.UNCONFIRMED_PRICE_TICKS.set(record, 0);
         MarketRecord.INDEX_TIME_MS.set(record, nowMs);
         long maxBasisTicks = computeMaxBasisTicks(market);
         // Traders control both samples, and could use them to bankrupt an account that the grace period spares.

@@ -212,6 +212,9 @@ final class SummaryQueries {
                 .maxBasisPpm(MarketRecord.MAX_BASIS_PPM.get(record))
                 .minSourceCount(MarketRecord.MIN_SOURCE_COUNT.get(record))
                 .listingNumber(MarketRecord.LISTING_NUMBER.get(market.record))
+                .maxIndexMovePpm(MarketRecord.MAX_INDEX_MOVE_PPM.get(record))
+                .unconfirmedPriceTicks(MarketRecord.UNCONFIRMED_PRICE_TICKS.get(record))
+                .unconfirmedMoveCount(MarketRecord.UNCONFIRMED_MOVE_COUNT.get(record))
                 .insuranceDrawn(fund.getDrawnAmount(market))
                 .indexTimeMs(RuleClocks.convertToLogTimeMs(state.global, MarketRecord.INDEX_TIME_MS.get(record)));
     }
