@@ -467,3 +467,13 @@ On its advice, `FreePortsTest` compares all 16 reservations, and `BalanceMemoryT
 
 `ProvisionalDeficitScenarioTest.returnWithoutConsentKeepsTheCapForAnOpenClaim` first sets rules version 5, because that step now needs consent. A second model found it as strict. No test now attempts the return from version 6 to 4 with an open claim.
 236e20ef removed a case of `OutagePriceScenarioTest`, which [hid a regression](bugs/r6-engine5-02-refrozen-market-ends-scan-pause.md). The case is back.
+
+[Upgrades in two steps](upgrade-in-two-steps.md) changed these tests. Nobody else has read the changes.
+
+| Test | Change |
+| --- | --- |
+| `ReleaseUpgradeTest` | `LiveUpgradeTest` replaces it for 2dc7f208, with three handoffs and a raise under the same limit of 1 s. `ColdStartTest` replaces it for all five releases. The import of the fills that gateways of 0.1.0 saved now has only `GatewayFillImportTest` |
+| `KeyCustodyUpgradeTest` | Its servers start cold on this build, and it ends with a raise |
+| `SteadyTimeTest.timerKeepsItsRemainingTimeThroughAHandoff` | It raises the rules before the handoff. With the raise after it, its three cases with rules 2 to 4 and clocks 800 ms ahead fail, because those rules run timers on the wall clocks |
+| The simulator's upgrade scenarios, `ClockJumpTest`, `WitnessSetTest`, `FeatureFaultTest`, `UpgradeTest` | They raise the rules after the handoff |
+| The tests of returns with and without consent | Deleted with the feature |

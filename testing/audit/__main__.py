@@ -28,6 +28,7 @@ def _parse_arguments() -> argparse.Namespace:
     add_option("--site-rtt-ms", type=int, default=0, help="run three sites with this round trip (default: no sites)")
     add_option("--rate", type=int, default=1000, help="requests a second for each cluster (default: 1000)")
     add_option("--scenario", action="append", choices=SCENARIO_WEIGHTS, help="only this scenario; repeatable")
+    add_option("--rules-version", type=int, help="start with these earlier rules, which the first upgrade raises")
     add_option("--timing", action="store_true", help="also check the time limits of P8 to P10, on an idle machine")
     add_option(
         "--handoff-matrix",
@@ -73,6 +74,7 @@ def run_audit() -> int:
             fault_count=-(-arguments.faults // arguments.clusters),
             scenario_names=arguments.scenario,
             site_round_trip_ms=arguments.site_rtt_ms,
+            first_rules_version=arguments.rules_version,
             requests_per_second=arguments.rate,
             checks_timing=arguments.timing,
             handoff_cases=cases,

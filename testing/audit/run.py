@@ -45,6 +45,7 @@ class RunOptions:
     seed: int
     operator_count: int
     site_round_trip_ms: int
+    first_rules_version: int | None
     fault_count: int
     scenario_names: list[str]
     requests_per_second: int
@@ -149,6 +150,8 @@ async def _audit_cluster(options: RunOptions, history: History) -> None:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     deployment = Deployment(options.release, options.work_directory, options.operator_count, options.site_round_trip_ms)
+    if options.first_rules_version is not None:
+        deployment.set_first_rules_version(options.first_rules_version)
     # Seeds 3 and 4 of every four, so with 3 and with 5 operators. The matrix aims at scheduled epoch ends.
     if (options.seed - 1) % 4 >= 2 and not options.handoff_cases:
         deployment.enable_early_checkpoints()

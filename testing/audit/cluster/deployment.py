@@ -4,6 +4,7 @@ import asyncio
 import hmac
 import itertools
 import os
+import re
 import socket
 import ssl
 import subprocess
@@ -163,6 +164,11 @@ class Deployment:
         completed = self._run_launcher("init", "--faucet", *(f"{name}={value}" for name, value in options.items()))
         if completed.returncode != 0:
             raise RuntimeError(f"lucerna init failed: {completed.stdout}")
+
+    def set_first_rules_version(self, rules_version: int) -> None:
+        """Must precede the first start."""
+        file = self.directory / "cluster-1.toml"
+        file.write_text(re.sub(r"rules_version = \d+", f"rules_version = {rules_version}", file.read_text()))
 
     def _run_launcher(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         environment = os.environ | {"LUCERNA_JAVA_OPTIONS": _COMMAND_OPTIONS, "LUCERNA_DIR": str(self.directory)}

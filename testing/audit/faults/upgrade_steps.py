@@ -82,6 +82,10 @@ class UpgradeSteps:
         await check_forged_checkpoints(self._context)
         return bool(state == "CONFIRMED")
 
+    async def raise_rules(self) -> None:
+        """Has no effect if the exchange has the newest rules."""
+        await self._repeat_command("raise-rules")
+
     async def retire_blue(self) -> None:
         await self._context.wait_until_healthy(self.green)
         await self._repeat_command("retire")

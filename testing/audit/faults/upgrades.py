@@ -45,6 +45,10 @@ class Upgrades:
                 while not await self._attempt_handoff(self._leave_undisturbed):
                     pass
         await self._steps.retire_blue()
+        start_s = time.monotonic()
+        await self._steps.raise_rules()
+        await self._context.wait_for_acknowledgment("after a raise of the rules")
+        self._scenarios.check_acknowledgment_gap("P9", start_s, GAP_LIMIT_S)
 
     async def _attempt_handoff(self, disturbance: _Disturbance) -> bool:
         await self._steps.wait_until_ready()

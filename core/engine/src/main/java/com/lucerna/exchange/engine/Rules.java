@@ -507,11 +507,6 @@ public record Rules(int version) {
         return version >= RulesVersion.V4;
     }
 
-    /** The leader logs an entry's output hash before it releases the outputs. The engine does not see those entries. */
-    public boolean logsOutputHashes() {
-        return version >= RulesVersion.V6;
-    }
-
     // Checkpoints
 
     public boolean commitsToEquity() {

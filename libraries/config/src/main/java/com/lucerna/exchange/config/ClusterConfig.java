@@ -13,7 +13,7 @@ import java.util.List;
  * The contents of {@code cluster-<generation>.toml}: one set of operators. The first generation is 1.
  *
  * @param sourceGeneration the cluster that this one takes over from, or 0 if it starts from genesis
- * @param rulesVersion the trading rules that this cluster applies once it is active
+ * @param rulesVersion the trading rules at the genesis or the handoff. The log can raise them later
  * @param electionTimeoutMs the election timeout on a network without delay
  * @param adoptsState whether it takes over the source cluster's last checkpoint without replaying its log; the file omits false, because earlier releases refuse the key
  */

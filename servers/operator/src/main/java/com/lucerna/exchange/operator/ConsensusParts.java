@@ -197,6 +197,7 @@ final class ConsensusParts {
         status = new StatusPublisher(spec, this);
         orderPort.setMajorityCheck(status::hasMajority);
         orderPort.setLeadershipRequestHandler(health::requestLeadership);
+        orderPort.setRulesRaiseHandler(coordinator::requestRulesRaise);
     }
 
     /** Returns whether the archives need an entry up to {@code position}, so that no snapshot may replace the log. */

@@ -158,6 +158,11 @@ public final class OperatorNode {
         consensus.coordinator.requestAbort(announcementId);
     }
 
+    /** The same for a {@code RulesRaiseRequest}. */
+    public void requestRulesRaise(int rulesVersion) {
+        consensus.coordinator.requestRulesRaise(rulesVersion);
+    }
+
     /** Changes the gateways in the consensus agent's next duty cycle. Any thread may call it. */
     public void offerGateways(GatewaySet gateways) {
         consensus.orderPort.offerGateways(gateways);

@@ -15,17 +15,20 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * The status of one operator, which {@code /status} serves as JSON.
  *
+ * @param maxRulesVersion the newest rules of this operator's build; 0 in a report of release 2dc7f208, like {@code schemaVersion}
  * @param role as gateways see it
  * @param isActiveCluster whether this operator's cluster is the one that takes orders
  * @param epoch the epoch in progress
- * @param archives the replication slots, and how far the log is released; absent in a report of an earlier release
+ * @param archives the replication slots, and how far the log is released
  * @param alarms conditions that need attention, as sentences
- * @param awaitedServers the operators and gateways that its recovery waits for; absent in a report of an earlier release
+ * @param awaitedServers the operators and gateways that its recovery waits for
  */
 public record OperatorReport(
         int formatVersion,
         int generation,
         int operatorId,
+        int maxRulesVersion,
+        int schemaVersion,
         OperatorRole role,
         boolean isActiveCluster,
         long term,
@@ -39,9 +42,9 @@ public record OperatorReport(
         Execution execution,
         SnapshotStatus snapshots,
         Handoff handoff,
-        @Nullable ArchiveProgress archives,
+        ArchiveProgress archives,
         List<String> alarms,
-        @Nullable List<String> awaitedServers) {
+        List<String> awaitedServers) {
     public static final int FORMAT_VERSION = 1;
 
     // One release reads the reports of the next during an upgrade.
@@ -53,7 +56,7 @@ public record OperatorReport(
     }
 
     /**
-     * How well this operator can serve clients. A report of the first release has none.
+     * How well this operator can serve clients. A command can meet a report of the first release, which has none.
      *
      * @param isConnected false if it has lost the majority, or reaches no gateway although another operator does
      * @param reachedShardCount the gateway shards that answer its probes

@@ -10,6 +10,7 @@ import com.lucerna.exchange.operator.feed.FeedAgent;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -80,6 +81,8 @@ final class OperatorReporter {
                 OperatorReport.FORMAT_VERSION,
                 spec.getGeneration(),
                 spec.operatorId(),
+                RulesVersion.CURRENT,
+                MessageVersions.LATEST,
                 consensus.status.getOrderStatus().role(),
                 replica.getControlEntries().isActivated()
                         && !replica.getControlEntries().isRetired(),
@@ -190,8 +193,13 @@ final class OperatorReporter {
         int rulesVersion = replica.getSubmittedState().getRulesVersion();
         if (consensus.sequencer.isAccepting() && rulesVersion < RulesVersion.CURRENT) {
             alarms.add("The exchange runs rulesVersion=" + rulesVersion
-                    + ", which has known faults. Run 'lucerna upgrade run' to reach rulesVersion="
+                    + ", which has known faults. Run 'lucerna upgrade raise-rules' to reach rulesVersion="
                     + RulesVersion.CURRENT + ".");
+        }
+        List<Integer> outdatedGateways = consensus.orderPort.listOutdatedGateways();
+        if (!outdatedGateways.isEmpty()) {
+            alarms.add("The gateway indexes=" + outdatedGateways + " run a build without rulesVersion=" + rulesVersion
+                    + ", and serve no client until they are upgraded.");
         }
         if (consensus.restorer.getDivergenceCount() > 0) {
             alarms.add("This operator diverged: " + consensus.restorer.getLastDivergence());

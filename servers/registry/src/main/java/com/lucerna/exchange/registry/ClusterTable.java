@@ -123,10 +123,11 @@ final class ClusterTable {
         ClusterRecord record = getHistory().getRecordForEpoch(checkpoint.epoch());
         Announcement announcement = record.announcement();
         checkMajority(announcement.cluster(), checkpoint.generation(), checkpoint, certificate.signatures());
-        if (announcement.id() != 0 && announcement.rulesVersion() != checkpoint.rulesVersion()) {
+        if (checkpoint.rulesVersion() < announcement.rulesVersion()) {
             throw new RegistryRefusalException(
                     RefusalCode.INCONSISTENT_CHECKPOINT,
-                    "rulesVersion=" + checkpoint.rulesVersion() + ", announced=" + announcement.rulesVersion());
+                    "rulesVersion=" + checkpoint.rulesVersion() + " is below the announced rulesVersion="
+                            + announcement.rulesVersion());
         }
         setState(record, ClusterRecord.State.CONFIRMED);
     }

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
@@ -25,6 +26,7 @@ import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.RefusalCode;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,30 @@ class CheckpointRulesTest {
                 RefusalCode.INCONSISTENT_CHECKPOINT,
                 () -> registry.postCheckpoint(createSubmission(2, 5, new WithdrawalLeaf(2, DEPOSITED_TOTAL + 1))));
         assertThat(registry.getClusters().findPending()).isPresent();
+    }
+
+    /** The announcement has rules version 2. */
+    @Test
+    void acceptsRaisedRulesAndRefusesEarlierOnes() {
+        approveAndAnnounce(createAnnouncement(1, 2, 5));
+        IntConsumer postVersion = rulesVersion -> {
+            var candidate = new Checkpoint(
+                    EXCHANGE_ID,
+                    2,
+                    5,
+                    50,
+                    rulesVersion,
+                    Digest.ZERO,
+                    Digest.ZERO,
+                    checkpoint.withdrawalRoot(),
+                    1,
+                    DEPOSITED_TOTAL);
+            postCheckpoint(candidate, signStatement(candidate, 2, 0, 1, 2));
+        };
+
+        assertRefused(RefusalCode.INCONSISTENT_CHECKPOINT, () -> postVersion.accept(1));
+        postVersion.accept(3);
+        assertThat(registry.getStatus().latestEpoch()).isEqualTo(5);
     }
 
     @Test

@@ -11,12 +11,19 @@ import java.util.List;
 import java.util.Optional;
 
 /** The builds with which upgrades have started clusters on this machine, in {@code run/}. A later command may belong to another release. */
-record RecordedBuilds(Deployment deployment) {
+public record RecordedBuilds(Deployment deployment) {
     void recordBuild(int generation, JavaLauncher launcher) {
         DurableFiles.replaceFile(getFile(generation, "classpath"), launcher.classPath(), DurableFiles.Access.PUBLIC);
         if (deployment.loadCluster(generation).rulesVersion() < RulesVersion.CURRENT
                 && !launcher.classPath().equals(JavaLauncher.forThisBuild().classPath())) {
             DurableFiles.replaceFile(getFile(generation, "pinned"), formatPin(), DurableFiles.Access.PUBLIC);
+        }
+    }
+
+    /** Ends the requirement of an earlier release, which could not run later rules. */
+    public void deletePin(int generation) {
+        if (Files.exists(getFile(generation, "pinned"))) {
+            DurableFiles.deleteFile(getFile(generation, "pinned"));
         }
     }
 
@@ -44,8 +51,10 @@ record RecordedBuilds(Deployment deployment) {
         return Files.exists(file) && TomlFiles.readText(file).equals(formatPin());
     }
 
+    /** A later release ignores the pin, because it cannot link with that build. */
     private String formatPin() {
         return "While history_id=" + ExchangeHistory.loadHistory(deployment).historyId()
+                + " and the command has rulesVersion=" + RulesVersion.CURRENT
                 + ", this cluster's operators and the gateways start on the release that it went back to.\n";
     }
 

@@ -39,7 +39,8 @@ final class KeyRanges {
 
     /**
      * Returns the list for a restore from {@code sourceHistoryId}, in which the secrets of {@code unusedIds} depend on
-     * {@code newHistoryId}. Owners can have taken any number of those without a surviving record. It depends on no host's logs.
+     * {@code newHistoryId}. Owners can have taken any number of those without a surviving record, also after a lost raise of earlier rules.
+     * It depends on no host's logs.
      */
     static List<KeyRange> extendRanges(
             List<KeyRange> previous, long sourceHistoryId, long newHistoryId, List<IdRange> unusedIds) {

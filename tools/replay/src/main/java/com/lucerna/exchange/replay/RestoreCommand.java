@@ -213,8 +213,6 @@ public final class RestoreCommand extends OfflineCommand {
                 report.maxEngineKeyId(),
                 keys.maxEngineKeyId(),
                 report.maxKeyId());
-        boolean needsKeyRanges =
-                firstEngineKeyId != 0 || mayHaveLostEngineIds(state.getRulesVersion(), clusters, previous);
         var history = new ExchangeHistory(
                         Deployment.FORMAT_VERSION,
                         newId,
@@ -233,22 +231,13 @@ public final class RestoreCommand extends OfflineCommand {
                                 previous.keyRanges(),
                                 RegistryComparison.inferHistoryId(location, state.getTimeMs(), previous),
                                 newId,
-                                needsKeyRanges ? unusedKeyIds : List.of()))
+                                unusedKeyIds))
                 .addRevokedKeyIds(keys.revokedKeyIds());
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
                     .stageServers(location, targetIds, report.verifiedEpoch(), registered, lostAbort);
             finishRestore(transaction, transaction.commitRestore(formatArguments(), summary, history), out);
         }
-    }
-
-    /** Returns whether the engine may have assigned ids of its range in a history that this restore, or an earlier one, loses. */
-    static boolean mayHaveLostEngineIds(int sourceRulesVersion, ClusterHistory clusters, ExchangeHistory previous) {
-        int pendingVersion = clusters.findPending()
-                .map(record -> record.announcement().rulesVersion())
-                .orElse(sourceRulesVersion);
-        return new Rules(Math.max(sourceRulesVersion, pendingVersion)).separatesIdRanges()
-                || !previous.keyRanges().isEmpty();
     }
 
     /** Returns the first id of the engine's range that no lost history is known to have used, or 0 if none can have used that range. */

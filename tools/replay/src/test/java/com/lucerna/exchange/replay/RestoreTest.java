@@ -190,21 +190,6 @@ class RestoreTest {
                         new KeyRanges.IdRange(21_000_001, Limits.LAST_ENGINE_ID));
     }
 
-    @ParameterizedTest
-    @CsvSource({"6, PENDING, true", "6, ABORTED, false", "5, PENDING, false"})
-    void derivesNewSecretsIfTheLostHistoryCanHaveHandedOffToRulesVersion6(
-            int announcedVersion, ClusterRecord.State announcementState, boolean isExpected) {
-        ClusterDescription cluster = DeploymentIdentities.describeCluster(exchange.deployment.loadCluster(1));
-        var clusters = new ClusterHistory(List.of(
-                new ClusterRecord(new Announcement("test", 1, cluster, announcedVersion, 2), null, announcementState)));
-        ExchangeHistory restored = saveKeyRanges(ExchangeHistory.ORIGINAL, 0, 7, 0);
-
-        assertThat(RestoreCommand.mayHaveLostEngineIds(RulesVersion.V5, clusters, ExchangeHistory.ORIGINAL))
-                .isEqualTo(isExpected);
-        assertThat(RestoreCommand.mayHaveLostEngineIds(RulesVersion.V5, clusters, restored))
-                .isTrue();
-    }
-
     /** The log before the registered snapshot has another time than the signed history, as a result that no build reproduces would. */
     @Test
     void startsAtTheRegisteredSnapshotIfTheEarlierLogDoesNotReproduceIt(@TempDir Path otherDirectory)

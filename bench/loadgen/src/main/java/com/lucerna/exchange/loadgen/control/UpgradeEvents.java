@@ -121,8 +121,6 @@ final class UpgradeEvents {
     private int createStandby() {
         List<String> hosts =
                 Collections.nCopies(context.getWorkload().cluster().operatorCount(), DeploymentPlan.LOOPBACK);
-        int rulesVersion =
-                context.deployment().loadCluster(upgrade.findActiveGeneration()).rulesVersion();
-        return upgrade.createStandby(hosts, rulesVersion).generation();
+        return upgrade.createStandby(hosts).generation();
     }
 }

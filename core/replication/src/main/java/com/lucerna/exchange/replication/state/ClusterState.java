@@ -119,6 +119,7 @@ public final class ClusterState {
             }
             case COMMIT -> {
                 generation = plan.generation();
+                // Only a handoff of release 2dc7f208 or earlier can have another version than the present one.
                 rulesVersion = plan.rulesVersion();
                 archiveProgress = ArchiveProgress.isLogged(rulesVersion) ? archiveProgress : ArchiveProgress.INITIAL;
                 phase = HandoffPhase.COMMITTED;
@@ -129,6 +130,7 @@ public final class ClusterState {
             }
             case WITNESS_SET ->
                 excludedGateways = ExclusionRecord.decodeMask(entry.getBuffer(), entry.getPayloadOffset());
+            case RAISE_RULES -> rulesVersion = entry.getRulesVersion();
         }
         termHistory = recordsTermStarts(rulesVersion) ? termHistory.applyEntry(entry) : TermHistory.EMPTY;
         return true;
@@ -157,6 +159,11 @@ public final class ClusterState {
         return !phase.isPending() && standby.generation() > generation && !isAborted(standby.announcementId());
     }
 
+    /** Returns whether a RAISE_RULES entry with {@code newVersion} would take effect. A pending handoff names the present version. */
+    public boolean canRaiseRules(int newVersion) {
+        return !phase.isPending() && newVersion > rulesVersion;
+    }
+
     public boolean isAborted(long announcementId) {
         return abortedIds.contains(announcementId);
     }
@@ -169,6 +176,7 @@ public final class ClusterState {
             case COMMIT -> phase == HandoffPhase.SEALED && isOfPlan(entry);
             case ABORT -> phase.isPending() && isOfPlan(entry);
             case WITNESS_SET -> phase != HandoffPhase.SEALED && logsWitnessSet(rulesVersion);
+            case RAISE_RULES -> canRaiseRules(entry.getRulesVersion());
         };
     }
 

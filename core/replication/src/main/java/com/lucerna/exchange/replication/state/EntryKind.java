@@ -17,7 +17,9 @@ public enum EntryKind {
     /** Cancels the handoff. The payload is the int64 announcement id. */
     ABORT,
     /** The payload is the mask of the gateways that get no outputs from here on, as in an {@link ExclusionRecord}. */
-    WITNESS_SET;
+    WITNESS_SET,
+    /** Raises the rules version for good. The payload is the int32 version of the following entries. */
+    RAISE_RULES;
 
     private static final EntryKind[] VALUES = values();
 
@@ -32,6 +34,7 @@ public enum EntryKind {
             case ANNOUNCE -> HandoffPlan.ENCODED_BYTES;
             case SEAL, COMMIT, ABORT -> Long.BYTES;
             case WITNESS_SET -> ExclusionRecord.MASK_BYTES;
+            case RAISE_RULES -> Integer.BYTES;
         };
     }
 

@@ -120,6 +120,11 @@ public final class LogEntry {
         return buffer.getLong(getPayloadOffset(), LITTLE_ENDIAN);
     }
 
+    /** Returns the version that a {@link EntryKind#RAISE_RULES} entry carries. */
+    public int getRulesVersion() {
+        return buffer.getInt(getPayloadOffset(), LITTLE_ENDIAN);
+    }
+
     public byte[] copyBytes() {
         byte[] bytes = new byte[length];
         buffer.getBytes(offset, bytes);

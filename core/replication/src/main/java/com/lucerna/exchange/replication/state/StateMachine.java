@@ -28,7 +28,7 @@ public final class StateMachine implements AutoCloseable {
             return false;
         }
         EntryKind kind = entry.getKind();
-        // The old cluster executes COMMIT without knowing the new rules, so the engine switches at the next entry.
+        // A stored COMMIT can select rules that the old cluster lacked, so the engine switches at the next entry.
         if (kind != EntryKind.COMMIT) {
             updateRulesVersion();
         }

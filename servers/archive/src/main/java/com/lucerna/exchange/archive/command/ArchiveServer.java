@@ -235,6 +235,7 @@ final class ArchiveServer {
         return new ArchiveStatus(
                 ArchiveStatus.FORMAT_VERSION,
                 archiveId,
+                RulesVersion.CURRENT,
                 logCopier.findSourceName().orElse(null),
                 log.listRanges().stream()
                         .mapToLong(LogRange::firstPosition)

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ArchiveStatus(
         int formatVersion,
         int archiveId,
+        int maxRulesVersion,
         @Nullable String source,
         long firstPosition,
         long archivedPosition,

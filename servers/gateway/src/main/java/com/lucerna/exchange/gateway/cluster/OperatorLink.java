@@ -9,6 +9,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageValidator;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
@@ -163,6 +164,7 @@ public final class OperatorLink {
             return;
         }
         ShardHelloEncoder hello = begin(new ShardHelloEncoder())
+                .schemaVersion(MessageVersions.LATEST)
                 .shardId(context.shardId())
                 .releasedTerm(0)
                 .releasedLogIndex(0)

@@ -197,15 +197,6 @@ public final class ArchivePin {
         }
     }
 
-    /** Release 4cf8e2c does not report what it lacks. A standby prunes for it, because the source cluster does too. */
-    void recordReportWithoutStart(int archiveId, long position, long timeMs, boolean isStandby) {
-        recordReport(
-                new ArchiveSlot(archiveId, ArchiveWatermark.ANY_START, ArchiveWatermark.ANY_START, position, timeMs));
-        if (position > 0 && isStandby) {
-            watermark = watermark.advanceTo(position, timeMs);
-        }
-    }
-
     private void releaseSamples() {
         samples.releaseSamples(watermark);
         secondCopy.releaseSamples();
@@ -218,8 +209,7 @@ public final class ArchivePin {
                 .toList();
         return archiveIds.isEmpty()
                 ? ""
-                : " The archives with ids=" + archiveIds
-                        + " lack earlier entries or run release 4cf8e2c, so they do not count.";
+                : " The archives with ids=" + archiveIds + " lack earlier entries, so they do not count.";
     }
 
     /** An archive gets no entry after {@code verifiedPosition}, so the wait for one is not its fault. */

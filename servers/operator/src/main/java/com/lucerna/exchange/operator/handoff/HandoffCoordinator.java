@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
@@ -23,9 +24,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Blue's decisions: logs an announcement, ends the last epoch with SEAL if green is ready, and logs one outcome. */
+/** Blue's decisions: logs an announcement, ends the last epoch with SEAL if green is ready, and logs one outcome. It also logs a raise of the rules. */
 public final class HandoffCoordinator implements EpochEnder {
-    /** Starts the reason for an ABORT that preceded SEAL, and so paused nothing. Earlier releases report the same text. */
+    /** Starts the reason for an ABORT that preceded SEAL, and so paused nothing. Release 2dc7f208 reports the same text. */
     public static final String LAG_REASON_PREFIX = "the new cluster's lagMs=";
 
     private static final Logger LOG = LoggerFactory.getLogger(HandoffCoordinator.class);
@@ -55,6 +56,7 @@ public final class HandoffCoordinator implements EpochEnder {
     private final SuccessorClaims successorClaims;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + HandoffPlan.ENCODED_BYTES]);
     private long cancelledId;
+    private int requestedRulesVersion;
     private long sealTerm = -1;
     private long sealIndex;
     private long sealTimeNs;
@@ -98,8 +100,15 @@ public final class HandoffCoordinator implements EpochEnder {
         cancelledId = announcementId;
     }
 
-    /** On the active leader, appends the ANNOUNCE, COMMIT or ABORT that is due, and returns whether it did. */
+    /** Records the administrator's request for one duty cycle, so that it cannot take effect long after the command has ended. */
+    public void requestRulesRaise(int rulesVersion) {
+        requestedRulesVersion = rulesVersion;
+    }
+
+    /** On the active leader, appends the ANNOUNCE, COMMIT, ABORT or RAISE_RULES that is due, and returns whether it did. */
     public boolean advanceHandoff(long nowNs) {
+        int newRulesVersion = requestedRulesVersion;
+        requestedRulesVersion = 0;
         successorClaims.judgeClaims();
         controlEntries.observeActiveGeneration(snapshots.getStatus().successorGeneration());
         observeLag();
@@ -109,12 +118,17 @@ public final class HandoffCoordinator implements EpochEnder {
         ClusterState state = appender.getProjectedState();
         if (!state.getPhase().isPending()) {
             HandoffPlan announced = registry.getPendingAnnouncement();
-            return announced != null && state.canAnnounce(announced) && appendAnnouncement(announced);
+            if (announced != null && state.canAnnounce(announced)) {
+                return appendAnnouncement(announced);
+            }
+            return state.canRaiseRules(newRulesVersion)
+                    && RulesVersion.isSupported(newRulesVersion)
+                    && appendRulesRaise(newRulesVersion);
         }
         if (cancelledId == state.getPlan().announcementId()) {
             return appendAbort("the administrator cancelled it");
         }
-        if (state.getPlan().rulesVersion() < state.getRulesVersion()) {
+        if (state.getPlan().rulesVersion() != state.getRulesVersion()) {
             return appendAbort(
                     "the new cluster has rules_version=" + state.getPlan().rulesVersion()
                             + ", and the exchange runs rulesVersion=" + state.getRulesVersion());
@@ -303,6 +317,12 @@ public final class HandoffCoordinator implements EpochEnder {
         plan.encode(buffer, LogEntry.HEADER_BYTES);
         return appender.appendEntry(
                 EntryKind.ANNOUNCE, appender.getProjectedState().getTimeMs(), buffer, 0, buffer.capacity());
+    }
+
+    private boolean appendRulesRaise(int rulesVersion) {
+        buffer.putInt(LogEntry.HEADER_BYTES, rulesVersion, ByteOrder.LITTLE_ENDIAN);
+        long timeMs = appender.getProjectedState().getTimeMs();
+        return appender.appendEntry(EntryKind.RAISE_RULES, timeMs, buffer, 0, LogEntry.HEADER_BYTES + Integer.BYTES);
     }
 
     private boolean appendAbort(String reason) {

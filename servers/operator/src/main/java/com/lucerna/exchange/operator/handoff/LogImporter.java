@@ -12,7 +12,8 @@ import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
-import com.lucerna.exchange.protocol.sbe.ArchiveMode;
+import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -20,7 +21,6 @@ import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
 import com.lucerna.exchange.replication.link.FrameWriter;
 import com.lucerna.exchange.replication.link.OperatorLink;
 import com.lucerna.exchange.replication.link.SourceRotation;
-import com.lucerna.exchange.replication.state.ArchiveWatermark;
 import com.lucerna.exchange.replication.state.ClusterState;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.transport.Link;
@@ -43,7 +43,6 @@ public final class LogImporter implements OperatorLink.Handler {
     /** A shorter backlog is left to the single stream, which reacts sooner to a stalled source. */
     private static final long MIN_BACKLOG_MS = 1000;
 
-    private static final int FIRST_ARCHIVE_SCHEMA_VERSION = 2;
     private static final long SOURCE_STATUS_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final class Source {
@@ -397,14 +396,18 @@ public final class LogImporter implements OperatorLink.Handler {
         switch (frame.getTemplateId()) {
             case SourceStatusDecoder.TEMPLATE_ID -> {
                 SourceStatusDecoder status = frame.decode(statusDecoder);
+                if (MessageVersions.isOldRelease(status.actingVersion())) {
+                    throw new MalformedFrameException("the old cluster" + MessageVersions.OLD_RELEASE_REFUSAL);
+                }
                 source.verifiedPosition = status.verifiedPosition();
                 source.isLeader = status.isLeader() == Flag.YES;
                 if (status.isAccepting() == Flag.YES) {
                     sourceActiveUntilNs = clock.nanoTime() + SOURCE_STATUS_LIFETIME_NS;
+                    health.recordSourceRulesVersion(status.rulesVersion());
                 }
                 if (source.isLeader) {
                     reporter.setSourceShardCount(status.reachedShardCount());
-                    health.recordSourceTime(status.clusterTimeMs(), status.verifiedTimeMs());
+                    health.recordSourceTime(status.clusterTimeMs());
                 }
                 sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
                 health.recordSourcePosition(getHighestSourcePosition(), clock.nanoTime());
@@ -425,10 +428,6 @@ public final class LogImporter implements OperatorLink.Handler {
 
     /** An archive may learn of this cluster only from its announcement. */
     private void applyArchiveStatus(SourceStatusDecoder status) {
-        if (status.actingVersion() < FIRST_ARCHIVE_SCHEMA_VERSION) {
-            // The first release serves no archive.
-            archivePin.mergeWatermark(ArchiveWatermark.INITIAL.discardHistory(ArchiveMode.NONE, 0, 0));
-        }
         archivePin.mergeWatermark(WatermarkFields.decodeWatermark(status));
     }
 

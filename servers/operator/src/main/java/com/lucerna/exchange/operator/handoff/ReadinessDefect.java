@@ -8,7 +8,11 @@ public enum ReadinessDefect {
     SNAPSHOT_VOLUME(8, "cannot save a snapshot"),
     IMPORT_STALLED(16, "hears of no new entry of the old cluster"),
     STATE_MEMORY(32, "would refuse orders, because its state is above 75% of max_state_bytes"),
-    CLOCK(64, "has a cluster time that differs from the old cluster's by over 1 s");
+    CLOCK(64, "has a cluster time that differs from the old cluster's by over 1 s"),
+    RULES_VERSION(
+            128,
+            "has another rules_version than the exchange, which a handoff cannot change; retire its cluster, and upgrade with the new"
+                    + " release's command");
 
     final int bit;
     final String description;

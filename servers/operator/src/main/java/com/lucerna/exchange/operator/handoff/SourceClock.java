@@ -14,7 +14,7 @@ final class SourceClock {
     private long windowStartMs;
     private long lastTimeMs;
 
-    /** Ignores a repeated {@code timeMs}: an earlier release sends its log time, which can stand still. */
+    /** Ignores a repeated {@code timeMs}, which is a later reading of the same millisecond. */
     void recordTime(long timeMs, long monotonicMs) {
         if (timeMs == lastTimeMs || timeMs == 0) {
             return;

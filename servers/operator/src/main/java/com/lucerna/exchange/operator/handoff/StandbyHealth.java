@@ -12,6 +12,7 @@ import com.lucerna.exchange.replication.state.HandoffPhase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -35,6 +36,7 @@ public final class StandbyHealth {
     private final int[] peerMasks;
     private long sourcePosition;
     private long lastSourceProgressNs;
+    private boolean hasOtherRules;
 
     public StandbyHealth(
             OperatorSpec spec,
@@ -78,12 +80,18 @@ public final class StandbyHealth {
         sourcePosition = position;
     }
 
-    /** Records the times in a status of blue's leader. {@code clusterTimeMs} is 0 from a release before schema version 3. */
-    void recordSourceTime(long clusterTimeMs, long verifiedTimeMs) {
-        if (clusterTimeMs != 0) {
-            logClock.recordSourceTime(clusterTimeMs);
-        }
-        sourceClock.recordTime(clusterTimeMs != 0 ? clusterTimeMs : verifiedTimeMs, logClock.getMonotonicMs());
+    /** Records the time in a status of blue's leader. */
+    void recordSourceTime(long clusterTimeMs) {
+        logClock.recordSourceTime(clusterTimeMs);
+        sourceClock.recordTime(clusterTimeMs, logClock.getMonotonicMs());
+    }
+
+    /** Records the rules under which blue takes inputs. Release 2dc7f208 reports 0, and keeps the rules of its cluster's file. */
+    void recordSourceRulesVersion(int rulesVersion) {
+        hasOtherRules = spec.cluster().rulesVersion()
+                != (rulesVersion != 0
+                        ? rulesVersion
+                        : Objects.requireNonNull(spec.sourceCluster()).rulesVersion());
     }
 
     private boolean hasWrongTime() {
@@ -112,6 +120,8 @@ public final class StandbyHealth {
                 | ReadinessDefect.LOG_SPACE.toMask(logSpace.isTooSmallForTakeover())
                 | ReadinessDefect.STATE_MEMORY.toMask(memory.hasPressure())
                 | ReadinessDefect.CLOCK.toMask(hasWrongTime())
+                | ReadinessDefect.RULES_VERSION.toMask(
+                        hasOtherRules && !replica.getControlEntries().isActivated())
                 | ReadinessDefect.SNAPSHOT_VOLUME.toMask(!snapshots.canSaveSnapshot());
     }
 

@@ -8,6 +8,8 @@ import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.ArchiveReportDecoder;
 import com.lucerna.exchange.protocol.sbe.CandidateReportDecoder;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
@@ -138,6 +140,7 @@ public final class StandbyLinks extends FrameListener {
                         .isLeader(FrameWriter.toFlag(isLeader))
                         .isAccepting(FrameWriter.toFlag(isAccepting))
                         .reachedShardCount(gateways.getStableCount())
+                        .rulesVersion(replica.isLoaded() ? state.getRulesVersion() : 0)
                         .noticeTerm(noticeTerm)
                         .noticeIndex(noticeIndex);
                 WatermarkFields.encodeWatermark(archivePin.getWatermark(), statusEncoder);
@@ -192,7 +195,7 @@ public final class StandbyLinks extends FrameListener {
 
     /**
      * Returns the most advanced report that declares the announced cluster ready for this very announcement. There is none
-     * while a shard could not use that cluster, which may run a release that does not check this itself.
+     * while a shard could not use that cluster.
      */
     @Nullable
     StandbyProgress findReadyReport(HandoffPlan plan) {
@@ -241,29 +244,24 @@ public final class StandbyLinks extends FrameListener {
     }
 
     private void applyArchiveReport(int archiveId, ArchiveReportDecoder report) {
-        if (report.firstPosition() > 0) {
-            // An archive without a hole that is older than a source cluster without a watermark defines the start of
-            // the history.
-            boolean isOldest = report.firstGeneration() > 0
-                    && report.firstGeneration() < legacySourceGeneration
-                    && report.continuousPosition() == report.firstPosition();
-            archivePin.recordReport(new ArchiveSlot(
-                    archiveId,
-                    isOldest ? 1 : report.firstPosition(),
-                    isOldest ? 1 : report.continuousPosition(),
-                    report.archivedPosition(),
-                    report.lastTimeMs()));
-            return;
-        }
-        ClusterState state = replica.getSubmittedState();
-        archivePin.recordReportWithoutStart(
+        // An archive without a hole that is older than a source cluster without a watermark defines the start of
+        // the history.
+        boolean isOldest = report.firstGeneration() > 0
+                && report.firstGeneration() < legacySourceGeneration
+                && report.continuousPosition() == report.firstPosition();
+        archivePin.recordReport(new ArchiveSlot(
                 archiveId,
-                Math.min(report.archivedPosition(), state.getPosition()),
-                state.getTimeMs(),
-                replica.isLoaded() && !replica.getControlEntries().isActivated());
+                isOldest ? 1 : report.firstPosition(),
+                isOldest ? 1 : report.continuousPosition(),
+                report.archivedPosition(),
+                report.lastTimeMs()));
     }
 
     private void applyReport(StandbyProgress progress, CandidateReportDecoder report) {
+        if (MessageVersions.isOldRelease(report.actingVersion())) {
+            throw new MalformedFrameException(
+                    "generation=" + progress.generation + MessageVersions.OLD_RELEASE_REFUSAL);
+        }
         progress.copyFrom(report);
         if (progress.isActive) {
             replica.getControlEntries().recordSuccessorClaim(progress.generation);

@@ -98,8 +98,8 @@ public final class StandbyReporter {
     }
 
     /**
-     * Returns how many fewer gateway shards could use this cluster than blue's leader reaches. If that one names none, as in the
-     * first release, half of the configured shards are required.
+     * Returns how many fewer gateway shards could use this cluster than blue's leader reaches. If that one reaches none,
+     * half of the configured shards are required.
      */
     int getMissingShardCount() {
         int requiredCount = sourceShardCount > 0 ? sourceShardCount : Math.ceilDiv(gateways.getConfiguredCount(), 2);

@@ -1,13 +1,12 @@
 package com.lucerna.exchange.operator.handoff;
 
-import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
 import com.lucerna.exchange.replication.state.ArchiveWatermark;
 
-/** Maps an {@link ArchiveWatermark} to the fields of the status messages. Only release b9a7f895 needs the redundant ones. */
+/** Maps an {@link ArchiveWatermark} to the fields of the status messages. */
 public final class WatermarkFields {
     private WatermarkFields() {}
 
@@ -15,36 +14,29 @@ public final class WatermarkFields {
         status.archiveMode(watermark.mode())
                 .archiveFirstPosition(watermark.startPosition())
                 .archivedPosition(watermark.position())
-                .archivedTimeMs(watermark.timeMs())
-                .archiveCoveredPosition(watermark.position() + 1)
-                .archiveContinuousPosition(Math.max(watermark.startPosition(), watermark.position() + 1))
-                .archiveIdMask(0);
+                .archivedTimeMs(watermark.timeMs());
     }
 
     public static void encodeWatermark(ArchiveWatermark watermark, SourceStatusEncoder status) {
         status.archiveMode(watermark.mode())
                 .archiveFirstPosition(watermark.startPosition())
                 .archivedPosition(watermark.position())
-                .archivedTimeMs(watermark.timeMs())
-                .archiveCoveredPosition(watermark.position() + 1)
-                .archiveContinuousPosition(Math.max(watermark.startPosition(), watermark.position() + 1))
-                .archiveIdMask(0);
+                .archivedTimeMs(watermark.timeMs());
     }
 
     public static ArchiveWatermark decodeWatermark(PeerStatusDecoder status) {
-        long position = Math.max(status.archivedPosition(), status.archiveCoveredPosition() - 1);
-        return createWatermark(status.archiveMode(), status.archiveFirstPosition(), position, status.archivedTimeMs());
+        return new ArchiveWatermark(
+                status.archiveMode(),
+                status.archiveFirstPosition(),
+                status.archivedPosition(),
+                status.archivedTimeMs());
     }
 
     public static ArchiveWatermark decodeWatermark(SourceStatusDecoder status) {
-        long position = Math.max(status.archivedPosition(), status.archiveCoveredPosition() - 1);
-        return createWatermark(status.archiveMode(), status.archiveFirstPosition(), position, status.archivedTimeMs());
-    }
-
-    /** Releases before b9a7f895 send no mode. */
-    private static ArchiveWatermark createWatermark(ArchiveMode mode, long startPosition, long position, long timeMs) {
-        return mode == ArchiveMode.NULL_VAL || mode == ArchiveMode.SBE_UNKNOWN
-                ? ArchiveWatermark.INITIAL
-                : new ArchiveWatermark(mode, startPosition, position, timeMs);
+        return new ArchiveWatermark(
+                status.archiveMode(),
+                status.archiveFirstPosition(),
+                status.archivedPosition(),
+                status.archivedTimeMs());
     }
 }

@@ -62,6 +62,11 @@ public final class ControlEntries {
         if (entry.getKind() == EntryKind.EPOCH_END) {
             return;
         }
+        if (entry.getKind() == EntryKind.RAISE_RULES) {
+            LOG.info(
+                    "Raised the rules to rulesVersion={} at position={}", state.getRulesVersion(), entry.getPosition());
+            return;
+        }
         lastHandoffIndex = index;
         if (loggedGeneration == generation) {
             activationIndex = Math.min(activationIndex, index);
@@ -102,7 +107,7 @@ public final class ControlEntries {
         return index <= witnessedIndex;
     }
 
-    /** Returns the index of the last epoch end or handoff entry submitted since the state was loaded, or 0. */
+    /** Returns the index of the last epoch end, raise of the rules or handoff entry submitted since the state was loaded, or 0. */
     long getLastControlIndex() {
         return lastControlIndex;
     }

@@ -52,6 +52,11 @@ final class BatchClock {
         if (!clock.hasCurrentMajority()) {
             return false;
         }
+        if (rulesVersion < RulesVersion.V5) {
+            // The engine derives its own steady time, which can fall behind. A raise of the rules must continue from
+            // that one.
+            return true;
+        }
         // Without a steady time this leader has appended no batch, so it has executed every batch of its log.
         long minSteadyMs = executedTimes.steadyMs + (clock.hasSteadyTime() ? 0 : estimateLogAgeMs(latestMs));
         long measuredMs = clock.advanceSteadyMs(minSteadyMs);

@@ -39,6 +39,7 @@ public final class LogAppender {
     private short termTag;
     private long lastAppendedTerm = NO_TERM;
     private long lastAppendedIndex;
+    private long rulesRaiseIndex;
     private long outstandingBytes;
     private long doneBytes;
     private long lastProgressNs;
@@ -69,6 +70,7 @@ public final class LogAppender {
                 projectedState = replica.getSubmittedState().copy();
                 projectedTerm = raft.getTerm();
                 termTag = projectedState.getTermHistory().getNextTermTag();
+                rulesRaiseIndex = 0;
                 outstanding.clear();
                 outstandingBytes = 0;
                 lastDoneAppendNs = nowNs - 1;
@@ -103,6 +105,11 @@ public final class LogAppender {
                 && projectedState.getGeneration() == generation;
     }
 
+    /** Returns whether an appended RAISE_RULES awaits its verification. Inputs are encoded for one rules version, so none may wait across it. */
+    boolean isRaisingRules() {
+        return progress.getVerifiedIndex() < rulesRaiseIndex;
+    }
+
     /** Returns the state after the last appended entry. It is valid while {@link #isReady()}; do not change it. */
     public ClusterState getProjectedState() {
         return projectedState;
@@ -131,6 +138,7 @@ public final class LogAppender {
         }
         lastAppendedTerm = projectedTerm;
         lastAppendedIndex = index;
+        rulesRaiseIndex = entry.getKind() == EntryKind.RAISE_RULES ? index : rulesRaiseIndex;
         outstanding.addLong(index);
         outstanding.addLong(length);
         outstanding.addLong(cycleTimeNs);

@@ -24,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.LossDeclarationDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
 import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.RulesRaiseRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
@@ -35,11 +36,14 @@ import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
@@ -75,6 +79,7 @@ public final class OrderPort extends FrameListener {
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private Consumer<Frame> handoffFrameHandler = _ -> {};
     private Runnable leadershipRequestHandler = () -> {};
+    private IntConsumer rulesRaiseHandler = _ -> {};
     private BooleanSupplier majorityCheck = () -> false;
     private Set<Integer> excludedGateways = Set.of();
     private volatile GatewaySet offeredGateways;
@@ -150,6 +155,11 @@ public final class OrderPort extends FrameListener {
 
     public void setLeadershipRequestHandler(Runnable handler) {
         leadershipRequestHandler = handler;
+    }
+
+    /** {@code handler} gets the rules version of each {@code RulesRaiseRequest}. */
+    public void setRulesRaiseHandler(IntConsumer handler) {
+        rulesRaiseHandler = handler;
     }
 
     public void startListening(OrderNetworks networks) {
@@ -231,12 +241,22 @@ public final class OrderPort extends FrameListener {
                                 ? target.reach.getBaseRoundTripNs()
                                 : 0)
                 .isElected(FrameWriter.toFlag(majorityCheck.getAsBoolean()));
-        if (link.getAttachment() instanceof Shard shard && shard.isExcluded) {
+        if (link.getAttachment() instanceof Shard shard
+                && (shard.isExcluded || !shard.canRelayRules(sequencer.getRulesVersion()))) {
             // A shard asks an operator in this role for nothing, and refuses its clients with
             // NO_MAJORITY.
             statusEncoder.role(OperatorRole.RECOVERING).isElected(Flag.NO);
         }
         writer.send(link, statusEncoder);
+    }
+
+    /** On the leader, returns the indexes of the connected gateways that it does not serve, because their build lacks its rules. */
+    public List<Integer> listOutdatedGateways() {
+        return Arrays.stream(shards.getShards())
+                .filter(shard -> shard.link != null && !shard.canRelayRules(sequencer.getRulesVersion()))
+                .map(Shard::getGatewayIndex)
+                .distinct()
+                .toList();
     }
 
     public WitnessSet getWitnessSet() {
@@ -346,6 +366,11 @@ public final class OrderPort extends FrameListener {
         } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
                 && frame.getTemplateId() == LeadershipRequestDecoder.TEMPLATE_ID) {
             leadershipRequestHandler.run();
+        } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
+                && frame.getTemplateId() == RulesRaiseRequestDecoder.TEMPLATE_ID) {
+            rulesRaiseHandler.accept(
+                    frame.decode(new RulesRaiseRequestDecoder()).rulesVersion());
+            link.close();
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
             ShardHelloDecoder hello = frame.decode(helloDecoder);
@@ -354,6 +379,7 @@ public final class OrderPort extends FrameListener {
             }
             Shard shard = getOwnShard(link, hello.shardId());
             witnesses.onReleasedHash(hello.releasedTerm(), hello.releasedLogIndex(), hello.releasedHashPrefix());
+            shard.schemaVersion = hello.schemaVersion();
             attachShard(link, shard);
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ControlHelloDecoder.TEMPLATE_ID) {

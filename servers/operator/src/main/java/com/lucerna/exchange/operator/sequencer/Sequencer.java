@@ -128,7 +128,9 @@ public final class Sequencer {
     }
 
     private boolean canAppendBatches() {
-        return appender.isActiveLeader() && appender.getProjectedState().getPhase() != HandoffPhase.SEALED;
+        return appender.isActiveLeader()
+                && appender.getProjectedState().getPhase() != HandoffPhase.SEALED
+                && !appender.isRaisingRules();
     }
 
     public StateMemory getStateMemory() {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.leadership.GatewayReachability;
 import com.lucerna.exchange.protocol.ExclusionRecord;
 import com.lucerna.exchange.protocol.Limits;
@@ -34,6 +35,9 @@ final class Shard {
     /** Such a shard is no witness, and gets no outputs. */
     boolean isExcluded;
 
+    /** From its last {@code ShardHello}. */
+    int schemaVersion;
+
     /** From its last witness reply on the present or, while there is none, the last link. */
     ExclusionRecord exclusionRecord = ExclusionRecord.NONE;
 
@@ -45,6 +49,11 @@ final class Shard {
     /** A shard that receives nothing, or cannot sync its disk, still sends frames but answers no client. */
     boolean isServing(long nowNs) {
         return isHeard && !isExcluded && !isDiskUnproven && (reach == null || reach.isReceiving(nowNs));
+    }
+
+    /** Release 2dc7f208 names no schema version, and relays its own rules and all earlier ones. */
+    boolean canRelayRules(int rulesVersion) {
+        return rulesVersion <= RulesVersion.V6 || schemaVersion >= RulesVersion.getMessageVersion(rulesVersion);
     }
 
     int getGatewayIndex() {

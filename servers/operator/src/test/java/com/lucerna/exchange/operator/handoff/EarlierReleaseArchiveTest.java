@@ -17,26 +17,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The archives that count during and after an upgrade from release 4cf8e2c, which has no watermark. */
+/** The archives that count in the data of release 4cf8e2c, which has no watermark. */
 class EarlierReleaseArchiveTest {
     private static final int SOURCE_GENERATION = 2;
-
-    @ParameterizedTest(name = "isStandby={0}")
-    @ValueSource(booleans = {false, true})
-    void archiveThatDoesNotReportItsStartCountsOnlyOnAStandby(boolean isStandby) {
-        var pin = new ArchivePin();
-        pin.sampleState(3, 30, 0, 30, 0);
-
-        pin.recordReportWithoutStart(0, 30, 0, isStandby);
-
-        assertThat(pin.isUnarchived(30)).isEqualTo(!isStandby);
-        assertThat(pin.findAlarm(Long.MAX_VALUE, Long.MAX_VALUE)
-                        .filter(alarm -> alarm.contains("4cf8e2c"))
-                        .isPresent())
-                .isEqualTo(!isStandby);
-    }
 
     /** An upgrade from the first release adds the first archive, which starts at a checkpoint. */
     @ParameterizedTest(name = "firstGeneration={0} continuousPosition={1}")

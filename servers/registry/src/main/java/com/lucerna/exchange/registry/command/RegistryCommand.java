@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.RegistryReplicas;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.RegistryServer;
 import com.lucerna.exchange.registry.SqliteRegistry;
@@ -256,6 +257,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         return findStatus(registry)
                 .map(RegistryJson.MAPPER::<ObjectNode>valueToTree)
                 .orElseGet(RegistryJson.MAPPER::createObjectNode)
+                .put("schemaVersion", MessageVersions.LATEST)
                 .put("ready", isReady)
                 .put("isLeader", stored.isLeader())
                 .set("alarms", RegistryJson.MAPPER.valueToTree(stored.listAlarms()))

@@ -341,6 +341,12 @@ public final class OperatorServer extends Server {
         }
     }
 
+    public void requestRulesRaise(int rulesVersion) {
+        if (node != null && isRunning()) {
+            node.requestRulesRaise(rulesVersion);
+        }
+    }
+
     public Runnable failNextWrite(SimulatedDisk.PendingFault fault) {
         SimulatedDisk disk = disks.get(scheduler.getRandom().nextInt(4) == 0 ? 1 : 0);
         disk.setPendingFault(fault);

@@ -8,7 +8,7 @@ public enum Scenario {
     SINGLE_FAULTS,
     /** Overlapping faults, which may take the majority away. */
     MIXED_FAULTS,
-    /** Upgrades, each with at most one fault at a chosen step of the handoff, and a limit on the gap. */
+    /** Upgrades, each with at most one fault at a chosen step of the handoff, and a limit on the gap. The raise of the rules has its own fault. */
     UPGRADE,
     /** Upgrades during overlapping faults on both clusters. */
     UPGRADE_WITH_MIXED_FAULTS,

@@ -50,12 +50,16 @@ public final class Simulation {
     /** Of the manifest that the gateways have. */
     long gatewayMembershipVersion;
 
+    /** The rules in force, as the administrator knows them. */
+    int rulesVersion;
+
     private List<ClusterEndpoints> endpoints = List.of();
     private SimulatedCluster activeCluster;
     private int committedUpgradeCount;
     private int abortedUpgradeCount;
 
     private Simulation(long seed, Shape shape, int rulesVersion, PlantedBug plantedBug, @Nullable PrintWriter trace) {
+        this.rulesVersion = rulesVersion;
         scheduler = new Scheduler(seed, trace);
         scheduler.writeTrace(shape.toString());
         var fabric = new NetworkFabric(scheduler);
@@ -146,7 +150,7 @@ public final class Simulation {
     }
 
     private static boolean isArchiveAwaited(OperatorReport report) {
-        return report.archives() != null && report.archives().watermark().awaitsArchive();
+        return report.archives().watermark().awaitsArchive();
     }
 
     /** Ends an outage of the archive for the rest of the run, so that checkpoints are registered. */

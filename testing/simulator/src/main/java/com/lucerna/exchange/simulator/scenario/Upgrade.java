@@ -5,7 +5,6 @@ import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.replication.state.HandoffPhase;
 import com.lucerna.exchange.settlement.ClusterRecord;
@@ -44,11 +43,15 @@ final class Upgrade {
     }
 
     Upgrade(Simulation simulation, int operatorCount, boolean adoptsState) {
+        this(simulation, operatorCount, adoptsState, simulation.rulesVersion);
+    }
+
+    Upgrade(Simulation simulation, int operatorCount, boolean adoptsState, int rulesVersion) {
         this.simulation = simulation;
         scheduler = simulation.environment.scheduler();
         registry = simulation.environment.registry().getReliableAccess();
         blue = simulation.getActiveCluster();
-        green = simulation.createStandby(operatorCount, adoptsState, RulesVersion.CURRENT);
+        green = simulation.createStandby(operatorCount, adoptsState, rulesVersion);
         announcementId = 100L + green.getConfig().generation();
     }
 

@@ -36,6 +36,7 @@ final class Upgrades {
 
     private static final long MAX_FAULT_DURATION_MS = 4_000;
     private static final long MIXED_DURATION_MS = 6_000;
+    private static final long RAISE_FAULTS_DURATION_MS = 1_000;
 
     /** After green's report these take the active cluster's majority away, so only healing ends the gap. */
     private static final Set<HandoffFault> MAJORITY_FAULTS =
@@ -48,6 +49,7 @@ final class Upgrades {
             HandoffFault fault = simulation.injector.pickElement(List.of(HandoffFault.values()));
             Upgrade.Step step = simulation.injector.pickElement(List.of(Upgrade.Step.values()));
             runUpgrade(simulation, fault, step, simulation.injector.pickElement(List.of(0, 0, 0, 1, 2, 4)));
+            RulesRaises.runWithRandomFault(simulation);
         }
     }
 
@@ -143,6 +145,13 @@ final class Upgrades {
         simulation.runForMs(
                 FaultSchedules.scheduleMixedFaults(simulation, scheduler.drawLogUniform(500, MIXED_DURATION_MS)));
         upgrade.finish(upgrade.waitForOutcome());
+
+        long durationMs = FaultSchedules.scheduleMixedFaults(simulation, RAISE_FAULTS_DURATION_MS);
+        scheduler.scheduleAfterMs(
+                scheduler.getRandom().nextLong(RAISE_FAULTS_DURATION_MS),
+                () -> RulesRaises.requestUntilRaised(simulation));
+        simulation.runForMs(durationMs);
+        RulesRaises.waitUntilRaised(simulation);
     }
 
     static void runWithLostDisk(Simulation simulation) {
@@ -167,6 +176,7 @@ final class Upgrades {
             }
         });
         upgrade.finish(upgrade.waitForOutcome());
+        RulesRaises.runWithRandomFault(simulation);
     }
 
     private static int drawOperatorCount(Simulation simulation) {

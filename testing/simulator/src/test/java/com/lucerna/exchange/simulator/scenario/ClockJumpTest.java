@@ -160,6 +160,7 @@ class ClockJumpTest {
     private static void upgradeRules(Simulation simulation) {
         simulation.workload.setTrading(true);
         Upgrades.runUpgrade(simulation, HandoffFault.NONE, Step.ANNOUNCED, 0);
+        RulesRaises.runRaise(simulation, RulesRaises.RaiseFault.NONE, 0);
         simulation.workload.setTrading(false);
     }
 }

@@ -67,14 +67,26 @@ class SteadyTimeTest {
 
     @ParameterizedTest(name = "rulesVersion={0} greenErrorMs={1}")
     @CsvSource({"2, 800", "3, 800", "4, 800", "4, -800", "5, 800", "5, -800"})
-    void timerKeepsItsRemainingTimeThroughAHandoff(int rulesVersion, long greenErrorMs) {
+    void timerKeepsItsRemainingTimeThroughARaiseAndAHandoff(int rulesVersion, long greenErrorMs) {
         assertTimerFiresOnTime(1, rulesVersion, simulation -> {
+            RulesRaises.runRaise(simulation, RulesRaises.RaiseFault.NONE, 0);
             var upgrade = new Upgrade(simulation, 3);
             upgrade.green.listHosts().forEach(host -> host.setClockOffsetMs(greenErrorMs));
             upgrade.startGreen();
             upgrade.announce();
             assertThat(upgrade.waitForOutcome()).isTrue();
             upgrade.finish(/* isCommitted= */ true);
+        });
+    }
+
+    /** Under these rules a backward step costs the engine's durations time, which the operators' monotonic clocks do not lose. */
+    @ParameterizedTest
+    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V4})
+    void raiseAfterABackwardStepFiresNoTimerEarly(int rulesVersion) {
+        runScript(1, rulesVersion, simulation -> {
+            setClockErrors(simulation, -3_000);
+            simulation.runForMs(8_000);
+            checkTimerFiresOnTime(simulation, _ -> RulesRaises.runRaise(simulation, RulesRaises.RaiseFault.NONE, 0));
         });
     }
 
@@ -341,21 +353,23 @@ class SteadyTimeTest {
     }
 
     private static void assertTimerFiresOnTime(int seed, int rulesVersion, Consumer<Simulation> faults) {
-        runScript(seed, rulesVersion, simulation -> {
-            long orderId = placeGuardedBid(simulation);
-            long deadlineMs = getNowMs(simulation) + TIMEOUT_MS;
-            faults.accept(simulation);
-            assertThat(getNowMs(simulation)).as("the end of the faults").isLessThan(deadlineMs - MAX_ERROR_MS);
+        runScript(seed, rulesVersion, simulation -> checkTimerFiresOnTime(simulation, faults));
+    }
 
-            simulation.runForMs(deadlineMs - MAX_ERROR_MS - getNowMs(simulation));
-            assertThat(simulation.workload.readBidIds())
-                    .as("the bids before the deadline")
-                    .contains(orderId);
-            simulation.runForMs(deadlineMs + MAX_ERROR_MS - getNowMs(simulation));
-            assertThat(simulation.workload.readBidIds())
-                    .as("the bids after the deadline")
-                    .doesNotContain(orderId);
-        });
+    private static void checkTimerFiresOnTime(Simulation simulation, Consumer<Simulation> faults) {
+        long orderId = placeGuardedBid(simulation);
+        long deadlineMs = getNowMs(simulation) + TIMEOUT_MS;
+        faults.accept(simulation);
+        assertThat(getNowMs(simulation)).as("the end of the faults").isLessThan(deadlineMs - MAX_ERROR_MS);
+
+        simulation.runForMs(deadlineMs - MAX_ERROR_MS - getNowMs(simulation));
+        assertThat(simulation.workload.readBidIds())
+                .as("the bids before the deadline")
+                .contains(orderId);
+        simulation.runForMs(deadlineMs + MAX_ERROR_MS - getNowMs(simulation));
+        assertThat(simulation.workload.readBidIds())
+                .as("the bids after the deadline")
+                .doesNotContain(orderId);
     }
 
     private static void runScript(int seed, int rulesVersion, Consumer<Simulation> script) {

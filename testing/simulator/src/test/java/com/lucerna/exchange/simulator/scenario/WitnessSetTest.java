@@ -201,6 +201,7 @@ class WitnessSetTest {
             simulation.environment.fabric().dropFrames(MessageWriter.getHeader(ExclusionNoticeDecoder.TEMPLATE_ID));
             simulation.workload.setTrading(true);
             Upgrades.runUpgrade(simulation, Upgrades.HandoffFault.NONE, Upgrade.Step.GREEN_ACTIVE, 0);
+            RulesRaises.runRaise(simulation, RulesRaises.RaiseFault.NONE, 0);
             Runnable startFirst = simulation.gateways.getFirst().kill();
             simulation.runForMs(Sites.EXCLUSION_DELAY_MS);
             AtomicLong frameCount = countOutputFrames(simulation);

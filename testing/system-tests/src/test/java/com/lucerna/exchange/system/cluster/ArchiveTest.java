@@ -16,7 +16,6 @@ import com.lucerna.exchange.client.history.AccountStream;
 import com.lucerna.exchange.client.history.HistoryClient;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.LedgerEntry;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
@@ -102,8 +101,7 @@ class ArchiveTest {
     @Test
     @Order(2)
     void followsAnUpgrade() {
-        new UpgradeRun(cluster, TestExchange.TIMEOUT, _ -> {})
-                .upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
+        new UpgradeRun(cluster, TestExchange.TIMEOUT, _ -> {}).upgradeOperators(3, JavaLauncher.forThisBuild());
         checkWholeLog();
         Waits.waitUntil(
                 "each generation has a snapshot",

@@ -27,6 +27,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.upgrade.RulesRaise;
 import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
@@ -309,7 +310,8 @@ final class FeatureFaultTest {
         assertThat(maker.getStatistics().rulesVersion()).isEqualTo(RulesVersion.CURRENT - 1);
         cluster.killNode(exchange.listFollowers(cluster.waitForLeader()).getFirst());
         new UpgradeRun(cluster, TIMEOUT.multipliedBy(2), System.out::println)
-                .upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
+                .upgradeOperators(3, JavaLauncher.forThisBuild());
+        new RulesRaise(cluster).raiseRules(RulesVersion.CURRENT, Set.of());
         assertThat(maker.getStatistics().rulesVersion()).isEqualTo(RulesVersion.CURRENT);
     }
 

@@ -24,6 +24,10 @@ final class NextRelease {
 
     private static final Path ENGINE_SOURCES = Path.of("../../core/engine/src/main/java");
 
+    /** The compiler has copied {@code RulesVersion.CURRENT} into the class that reports it. */
+    private static final String REPORTER_SOURCE =
+            "../../servers/operator/src/main/java/com/lucerna/exchange/operator/OperatorReporter.java";
+
     /** Replaces every occurrence. In {@code template}, %s stands for the old text. */
     private record Edit(String fileName, String oldText, String template) {}
 
@@ -54,8 +58,8 @@ final class NextRelease {
     static JavaLauncher buildRelease(Path directory) throws IOException {
         JavaLauncher thisBuild = JavaLauncher.forThisBuild();
         Path classes = Files.createDirectories(directory.resolve("classes"));
-        List<String> arguments = new ArrayList<>(
-                List.of("-proc:none", "-nowarn", "-cp", thisBuild.classPath(), "-d", classes.toString()));
+        List<String> arguments = new ArrayList<>(List.of(
+                "-proc:none", "-nowarn", "-cp", thisBuild.classPath(), "-d", classes.toString(), REPORTER_SOURCE));
         try (Stream<Path> files = Files.walk(ENGINE_SOURCES)) {
             for (Path source :
                     files.filter(file -> file.toString().endsWith(".java")).toList()) {

@@ -19,7 +19,6 @@ import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.client.history.AccountEvent;
 import com.lucerna.exchange.client.history.HistoryClient;
 import com.lucerna.exchange.client.history.HistoryQuery;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
@@ -118,7 +117,7 @@ final class QuotingTest {
             assertThat(desk.getOpenOrders(0)).hasSize(QUOTE_COUNT);
 
             new UpgradeRun(cluster, TIMEOUT.multipliedBy(2), System.out::println)
-                    .upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
+                    .upgradeOperators(3, JavaLauncher.forThisBuild());
             var sweep = new Commands();
             listMarketIds().forEach(id -> sweep.placeOrder(new OrderRequest().setMarket(id, Side.BUY, LEVEL_COUNT)));
             assertThat(taker.executeBatch(sweep).stream()

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -57,7 +56,7 @@ final class UpgradeCommandTest {
 
             try {
                 new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), progressListener)
-                        .upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
+                        .upgradeOperators(3, JavaLauncher.forThisBuild());
             } catch (UserInputException exception) {
                 assertThat(isAborted).as("isAborted at %s", exception).isTrue();
             }
@@ -77,11 +76,10 @@ final class UpgradeCommandTest {
                         throw new CancellationException();
                     }
                 });
-                assertThatThrownBy(() -> run.upgradeOperators(3, build, RulesVersion.CURRENT))
-                        .isInstanceOf(CancellationException.class);
+                assertThatThrownBy(() -> run.upgradeOperators(3, build)).isInstanceOf(CancellationException.class);
             }
 
-            new UpgradeRun(cluster, TestExchange.TIMEOUT, _ -> {}).upgradeOperators(3, build, RulesVersion.CURRENT);
+            new UpgradeRun(cluster, TestExchange.TIMEOUT, _ -> {}).upgradeOperators(3, build);
 
             assertThat(cluster.getDeployment().listGenerations()).containsExactly(1, 2);
             assertThat(cluster.listGenerations()).containsExactly(2);
@@ -97,7 +95,7 @@ final class UpgradeCommandTest {
                     throw new CancellationException();
                 }
             });
-            assertThatThrownBy(() -> run.upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT))
+            assertThatThrownBy(() -> run.upgradeOperators(3, JavaLauncher.forThisBuild()))
                     .isInstanceOf(CancellationException.class);
 
             new CommandLine(new UpgradeCommand())

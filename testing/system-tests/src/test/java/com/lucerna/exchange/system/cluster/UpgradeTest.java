@@ -8,7 +8,6 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.faults.DivergentOperator;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -16,6 +15,7 @@ import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.upgrade.RulesRaise;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
 import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,8 +122,7 @@ class UpgradeTest {
 
         long cancelledId = upgrade.announce(green, readLeaderReport().epoch() + 1000);
         assertThatThrownBy(() -> upgrade.retire(green)).hasMessageContaining("abort the handoff first");
-        assertThatThrownBy(() ->
-                        upgrade.createStandby(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT))
+        assertThatThrownBy(() -> upgrade.createStandby(Collections.nCopies(3, DeploymentPlan.LOOPBACK)))
                 .hasMessageContaining("generation=" + green + " is announced");
         assertThatThrownBy(() -> upgrade.retire(blue)).hasMessageContaining("is active");
         upgrade.abort();
@@ -223,7 +223,7 @@ class UpgradeTest {
 
     private static int createAbsentCandidate() {
         waitUntilNothingIsAnnounced();
-        return upgrade.createStandby(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
+        return upgrade.createStandby(Collections.nCopies(3, DeploymentPlan.LOOPBACK))
                 .generation();
     }
 
@@ -283,7 +283,7 @@ class UpgradeTest {
     /** Runs last, because this release cannot follow the next one. */
     @Test
     @Order(Integer.MAX_VALUE)
-    void nextReleaseChangesTheFeeAndTheStateFormatAtTheHandoff() throws IOException {
+    void nextReleaseChangesTheFeeAndTheStateFormatAtTheRaise() throws IOException {
         JavaLauncher nextRelease = NextRelease.buildRelease(directory.resolve("next-release"));
         List<Long> feesBeforeHandoffPpm = new ArrayList<>();
         int green = new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), line -> {
@@ -292,8 +292,10 @@ class UpgradeTest {
                         feesBeforeHandoffPpm.add(measureTakerFeePpm());
                     }
                 })
-                .upgradeOperators(3, nextRelease, NextRelease.RULES_VERSION);
+                .upgradeOperators(3, nextRelease);
         assertThat(feesBeforeHandoffPpm).containsOnly(TAKER_FEE_PPM);
+        assertThat(measureTakerFeePpm()).as("the fee after the handoff").isEqualTo(TAKER_FEE_PPM);
+        new RulesRaise(cluster).raiseRules(NextRelease.RULES_VERSION, Set.of());
         assertThat(measureTakerFeePpm()).isEqualTo(TAKER_FEE_PPM + NextRelease.TAKER_FEE_STEP_PPM);
 
         long tradeEpoch = readLeaderReport().epoch() + 1;
@@ -325,7 +327,7 @@ class UpgradeTest {
 
     private static int runUpgrade(int operatorCount) {
         return new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), System.out::println)
-                .upgradeOperators(operatorCount, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
+                .upgradeOperators(operatorCount, JavaLauncher.forThisBuild());
     }
 
     private static void waitUntilNothingIsAnnounced() {

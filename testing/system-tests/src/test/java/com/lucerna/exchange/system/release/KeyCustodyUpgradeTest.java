@@ -3,9 +3,10 @@ package com.lucerna.exchange.system.release;
 import static com.lucerna.exchange.config.Deployment.ADMINISTRATOR_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.system.cluster.SeparateHosts;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Moves an exchange that the last release created to keys that its operators hold, by the steps of CHANGELOG.md. */
+/** Moves an exchange that the first release created to keys that its operators hold and to the current rules, by the steps of CHANGELOG.md. */
 final class KeyCustodyUpgradeTest {
     @Test
     void administratorKeepsNoValidOperatorKey(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
@@ -44,7 +45,6 @@ final class KeyCustodyUpgradeTest {
             LocalCluster released = hosts.getCluster(ADMINISTRATOR_NAME);
             for (Node node : released.listNodes()) {
                 LocalCluster host = node.equals(Node.REGISTRY) ? hosts.getCluster("registry") : released;
-                host.setLauncher(node, release.launcher());
                 host.startNode(node);
             }
             hosts.startServers("registry");
@@ -65,17 +65,20 @@ final class KeyCustodyUpgradeTest {
                     "host install " + hosts.getBundle("registry") + " --fingerprint "
                             + hosts.readFingerprint("registry-1", 1));
             hosts.getCluster("registry").killNode(Node.REGISTRY);
-            hosts.getCluster("registry").setLauncher(Node.REGISTRY, JavaLauncher.forThisBuild());
             hosts.startServers("registry", "registry-1", "registry-2");
             hosts.startSecondGeneration();
-            hosts.waitForStage(UpgradeStatus.Stage.AWAITING_ARCHIVE);
-            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade announce"))
-                    .contains("not ready");
             hosts.runCommand(
                     ADMINISTRATOR_NAME, 0, "cluster add-archive --host 127.0.0.4" + hosts.generateKeys("archive-0"));
             hosts.installAndStart("archive-0");
             hosts.waitForStage(UpgradeStatus.Stage.READY);
+            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade raise-rules"))
+                    .contains("complete its handoff");
             hosts.completeUpgrade();
+            hosts.getCluster("archive-0").killNode(Node.ofArchive(0));
+            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade raise-rules"))
+                    .contains("--assume-upgraded archive-0");
+            hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade raise-rules --assume-upgraded archive-0");
+            assertThat(new Upgrade(released).readActiveRulesVersion()).isEqualTo(RulesVersion.CURRENT);
 
             assertThat(hosts.postForgedCheckpoint(1)).isEqualTo(RefusalCode.WRONG_CLUSTER);
             assertThat(hosts.postForgedCheckpoint(2)).isEqualTo(RefusalCode.NO_MAJORITY);

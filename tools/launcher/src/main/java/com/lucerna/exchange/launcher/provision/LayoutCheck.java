@@ -1,14 +1,11 @@
 package com.lucerna.exchange.launcher.provision;
 
-import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.DeploymentManifest;
 import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.NodeCertificates;
 import com.lucerna.exchange.launcher.StatusClient;
-import com.lucerna.exchange.replication.state.ClusterState;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -116,30 +113,6 @@ public record LayoutCheck(LocalCluster cluster, UnaryOperator<List<Node>> readin
         }
         checkSiteLoss(cluster.getDeployment().loadManifest().getSiteLayout(), Map.of(), removedGateways);
         checkReadyCount(gateways, removedGateways, minCount, "at least " + minCount);
-    }
-
-    /**
-     * Throws if the operators of {@code generation} may run a release that reads no manifest, and would therefore wait for a removed
-     * gateway as a witness: its entry stays in {@code lucerna.toml} unless it is the last.
-     */
-    public void checkWitnesses(int generation) {
-        Deployment deployment = cluster.getDeployment();
-        if (ClusterState.logsWitnessSet(deployment.loadCluster(generation).rulesVersion())
-                || deployment.exchange().gateways().size()
-                        == Node.listGateways(deployment).size()) {
-            return;
-        }
-        List<String> answers = Node.listOperators(deployment, generation).stream()
-                .flatMap(node ->
-                        cluster.getStatusClient().requestMetrics(node, StatusClient.COMMAND_TIMEOUT).join().stream())
-                .toList();
-        if (answers.isEmpty()
-                || !answers.stream().allMatch(metrics -> metrics.contains(DeploymentManifest.VERSION_GAUGE))) {
-            throw new UserInputException("generation=" + generation
-                    + " does not answer, or runs a release that reads no manifest. After a restart that release would wait for"
-                    + " the removed gateway ids=" + deployment.loadManifest().removedGatewayIds()
-                    + "; retire it, and go back only in the rules, with --rules-version");
-        }
     }
 
     private void checkReadyCount(List<Node> group, List<Node> stoppedNodes, int minCount, String minCountText) {

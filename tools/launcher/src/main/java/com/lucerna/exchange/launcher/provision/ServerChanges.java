@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
+import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.PendingChanges.Action;
 import com.lucerna.exchange.replication.state.ClusterState;
 import java.time.Duration;
@@ -129,11 +130,17 @@ public final class ServerChanges {
 
     private void checkRemovable(List<Node> gateways) {
         checkListed(gateways, Node.listGateways(deployment), "gateway");
-        int rulesVersion =
-                deployment.loadCluster(cluster.listGenerations().getFirst()).rulesVersion();
-        if (!ClusterState.logsWitnessSet(rulesVersion)) {
-            throw new UserInputException("a cluster with rules_version=" + rulesVersion
-                    + " cannot remove a gateway; upgrade and retire it first");
+        int generation = cluster.listGenerations().getFirst();
+        if (!ClusterState.logsWitnessSet(deployment.loadCluster(generation).rulesVersion())
+                && cluster
+                        .getStatusClient()
+                        .readStatuses(Node.listOperators(deployment, generation), StatusClient.COMMAND_TIMEOUT)
+                        .values()
+                        .stream()
+                        .noneMatch(status -> ClusterState.logsWitnessSet(
+                                status.path("execution").path("rulesVersion").asInt(0)))) {
+            throw new UserInputException("no operator of generation=" + generation
+                    + " reports rules that can remove a gateway; run 'lucerna upgrade raise-rules' first");
         }
         layoutCheck.checkGatewayRemoval(gateways);
     }

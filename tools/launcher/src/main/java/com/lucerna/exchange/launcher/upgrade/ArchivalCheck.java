@@ -1,7 +1,6 @@
 package com.lucerna.exchange.launcher.upgrade;
 
 import com.lucerna.exchange.operator.OperatorReport;
-import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.protocol.sbe.ArchiveMode;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.replication.state.ArchiveProgress;
@@ -30,7 +29,7 @@ final class ArchivalCheck {
     boolean isArchived(List<OperatorReport> reports, Collection<JsonNode> archiveStatuses) {
         for (OperatorReport report : reports) {
             ArchiveProgress archives = report.archives();
-            if (report.generation() > generation && report.isActiveCluster() && archives != null) {
+            if (report.generation() > generation && report.isActiveCluster()) {
                 successorPosition = Math.min(successorPosition, report.verifiedPosition());
                 // Only the leader is sure to know whether a declaration has ended.
                 if (archives.watermark().mode() == ArchiveMode.LOST && report.role() == OperatorRole.LEADER) {
@@ -47,7 +46,7 @@ final class ArchivalCheck {
                 .filter(report ->
                         report.generation() == generation && report.handoff().canShutDown())
                 .toList();
-        return oldReports.stream().noneMatch(ArchivalCheck::isAwaitingArchive)
+        return oldReports.stream().noneMatch(report -> report.handoff().hasUnarchivedEntries())
                 && (archiveIds.isEmpty()
                         || oldReports.stream().anyMatch(report -> isLastEntryArchived(report, archiveStatuses)));
     }
@@ -60,12 +59,6 @@ final class ArchivalCheck {
                                         archiveIds.contains(slot.archiveId()) && slot.position() >= successorPosition)
                                 .count()
                         >= 2;
-    }
-
-    /** Release 4cf8e2c has only the alarm. */
-    private static boolean isAwaitingArchive(OperatorReport report) {
-        return report.handoff().hasUnarchivedEntries()
-                || report.alarms().stream().anyMatch(alarm -> alarm.startsWith(ArchivePin.ALARM_PREFIX));
     }
 
     /** An operator that has not executed the handoff to its successor does not know its cluster's last position. */

@@ -11,19 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that select the build, the rules and the size of a new cluster. */
+/** The options that select the build and the size of a new cluster. */
 final class BuildOptions {
     @Option(
             names = "--distribution",
             paramLabel = "PATH",
             description = "The new release: an unpacked distribution or its lucerna.jar. Default: this one.")
     private @Nullable Path distribution;
-
-    @Option(
-            names = "--rules-version",
-            paramLabel = "N",
-            description = "The rules from the handoff on. Default: the newest of the new release.")
-    private @Nullable Integer rulesVersion;
 
     @Option(names = "--operator-count", paramLabel = "N", description = "3 to 5. Default: that of the active cluster.")
     private @Nullable Integer operatorCount;
@@ -51,30 +45,23 @@ final class BuildOptions {
                         .size();
     }
 
-    int getRulesVersion(LocalCluster cluster) throws InterruptedException {
-        int activeVersion = cluster.getDeployment()
-                .loadCluster(new Upgrade(cluster).findActiveGeneration())
-                .rulesVersion();
-        return selectRulesVersion(rulesVersion, readNewestRulesVersion(), activeVersion);
+    /** Returns the newest rules version of the selected release, and throws if that release cannot follow the active cluster. */
+    int readCompatibleRulesVersion(LocalCluster cluster) throws InterruptedException {
+        int newestVersion = readNewestRulesVersion();
+        checkCompatible(newestVersion, new Upgrade(cluster).readActiveRulesVersion());
+        return newestVersion;
     }
 
-    /** The new cluster replays the active one's log before it applies its own rules, so its release needs both. */
-    static int selectRulesVersion(@Nullable Integer requestedVersion, int newestVersion, int activeVersion) {
-        if (activeVersion > newestVersion) {
+    /** Every release has raised the rules version, so that identifies it. */
+    static void checkCompatible(int newestVersion, int activeVersion) {
+        if (newestVersion < activeVersion) {
             throw new UserInputException("the release has no rulesVersion above " + newestVersion
-                    + ", and the active cluster runs rulesVersion=" + activeVersion
-                    + "; the rules never go back");
+                    + ", and the exchange runs rulesVersion=" + activeVersion + "; the rules never go back");
         }
-        if (requestedVersion != null && requestedVersion > newestVersion) {
-            throw new UserInputException(
-                    "--rules-version=" + requestedVersion + " exceeds the release's rulesVersion=" + newestVersion);
+        if (newestVersion < RulesVersion.PREVIOUS) {
+            throw new UserInputException("the release has no rulesVersion above " + newestVersion
+                    + ", and this one links only with releases from rulesVersion=" + RulesVersion.PREVIOUS + " on");
         }
-        return requestedVersion != null ? requestedVersion : newestVersion;
-    }
-
-    /** Every release has raised the rules version. */
-    boolean isEarlierRelease() throws InterruptedException {
-        return readNewestRulesVersion() < RulesVersion.CURRENT;
     }
 
     private int readNewestRulesVersion() throws InterruptedException {

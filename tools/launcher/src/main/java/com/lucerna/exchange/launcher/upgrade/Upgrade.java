@@ -6,7 +6,6 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
-import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.SiteLayout;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
@@ -18,7 +17,6 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
-import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.PendingChanges;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.launcher.provision.ProvisioningLock;
@@ -81,10 +79,28 @@ public final class Upgrade {
 
     /** Returns the generation that takes orders, as its operators report it. */
     public int findActiveGeneration() {
+        return readActiveReport().generation();
+    }
+
+    /** Returns the rules version in force. A cluster's file has only the one with which it began. */
+    public int readActiveRulesVersion() {
+        return getRulesVersion(readActiveReport());
+    }
+
+    private static int getRulesVersion(OperatorReport report) {
+        if (!report.hasRecovered()) {
+            throw new UserInputException("no operator of the active cluster has recovered its state");
+        }
+        return report.execution().rulesVersion();
+    }
+
+    /** Returns the report of the active cluster's most advanced operator. */
+    private OperatorReport readActiveReport() {
         return readReports(cluster.listOperators(), StatusClient.COMMAND_TIMEOUT).stream()
                 .filter(OperatorReport::isActiveCluster)
-                .mapToInt(OperatorReport::generation)
-                .max()
+                .max(Comparator.comparingInt(OperatorReport::generation)
+                        .thenComparing(OperatorReport::hasRecovered)
+                        .thenComparingLong(report -> report.execution().position()))
                 .orElseThrow(() -> new UserInputException("no operator of the active cluster answers"));
     }
 
@@ -98,53 +114,49 @@ public final class Upgrade {
     }
 
     /** Writes the configuration, keys and empty logs of a cluster that will take over from the active one. */
-    public ClusterConfig createStandby(List<String> hosts, int rulesVersion) {
-        return createStandby(hosts, rulesVersion, Provisioner.createProvisioner(null), () -> {});
+    public ClusterConfig createStandby(List<String> hosts) {
+        return createStandby(hosts, Provisioner.createProvisioner(null), () -> {});
     }
 
     /**
      * Returns the generation that an interrupted command has created for the same arguments, or else creates it. The caller
      * {@linkplain PendingUpgrade#recordEnd records its end}.
      */
-    int createOrFindStandby(List<String> hosts, int rulesVersion, Provisioner provisioner) {
-        return createOrFindStandby(hosts, rulesVersion, provisioner, "hosts=" + hosts);
+    int createOrFindStandby(List<String> hosts, Provisioner provisioner) {
+        return createOrFindStandby(hosts, provisioner, "hosts=" + hosts);
     }
 
-    private int createOrFindStandby(List<String> hosts, int rulesVersion, Provisioner provisioner, String options) {
-        String request = options + " rules_version=" + rulesVersion + " adopts_state=" + adoptsState;
+    private int createOrFindStandby(List<String> hosts, Provisioner provisioner, String options) {
+        String request = options + " adopts_state=" + adoptsState;
         int generation = PendingUpgrade.findGeneration(cluster, request)
-                .orElseGet(() -> createStandby(
-                                hosts, rulesVersion, provisioner, () -> PendingUpgrade.recordStart(deployment, request))
-                        .generation());
+                .orElseGet(
+                        () -> createStandby(hosts, provisioner, () -> PendingUpgrade.recordStart(deployment, request))
+                                .generation());
         DeploymentBuilder.finishNodes(deployment, Node.listOperators(deployment, generation));
         return generation;
     }
 
     /** The same for a cluster on this machine, whose operators it starts. */
-    int startOrFindStandby(int operatorCount, JavaLauncher launcher, int rulesVersion) {
+    int startOrFindStandby(int operatorCount, JavaLauncher launcher) {
         int generation = createOrFindStandby(
                 listLocalHosts(operatorCount),
-                rulesVersion,
                 Provisioner.createProvisioner(null),
                 "operator_count=" + operatorCount + " build=" + launcher.describeBuild());
         cluster.startGeneration(generation, launcher);
         return generation;
     }
 
-    private ClusterConfig createStandby(
-            List<String> hosts, int rulesVersion, Provisioner provisioner, Runnable beforeCreation) {
-        int activeGeneration = findActiveGeneration();
+    private ClusterConfig createStandby(List<String> hosts, Provisioner provisioner, Runnable beforeCreation) {
+        OperatorReport active = readActiveReport();
+        int activeGeneration = active.generation();
+        int rulesVersion = getRulesVersion(active);
+        if (active.maxRulesVersion() == 0 && rulesVersion < RulesVersion.V6) {
+            throw new UserInputException("the active cluster runs an earlier release with rulesVersion=" + rulesVersion
+                    + ", and a live upgrade needs release 2dc7f208 with its own rules. Upgrade to that first, or restart all servers on"
+                    + " this release and run 'lucerna upgrade raise-rules'");
+        }
         checkNoHandoffPending(activeGeneration);
-        int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
-        if (rulesVersion < activeRulesVersion) {
-            throw new UserInputException("rulesVersion=" + rulesVersion + " is below the active rulesVersion="
-                    + activeRulesVersion + ", and the rules never go back");
-        }
         deployment.loadManifest().getSiteLayout().checkMajority("operators", hosts);
-        if (adoptsState && activeRulesVersion <= RulesVersion.V4) {
-            throw new UserInputException("the state of rulesVersion=" + activeRulesVersion
-                    + " cannot be adopted, because its release may not know that handoff");
-        }
         return ProvisioningLock.callWithLock(deployment, () -> {
             new PendingChanges(cluster).checkNoConflict(Node.listOperators(deployment, activeGeneration));
             beforeCreation.run();
@@ -172,15 +184,9 @@ public final class Upgrade {
         }
     }
 
-    /** Creates a cluster on this machine under this release's rules, starts it, and returns its generation. */
-    public int startStandby(int operatorCount, JavaLauncher launcher) {
-        return startStandby(operatorCount, launcher, RulesVersion.CURRENT);
-    }
-
     /** Creates a cluster on this machine, starts it, and returns its generation without waiting for it. */
-    public int startStandby(int operatorCount, JavaLauncher launcher, int rulesVersion) {
-        int generation =
-                createStandby(listLocalHosts(operatorCount), rulesVersion).generation();
+    public int startStandby(int operatorCount, JavaLauncher launcher) {
+        int generation = createStandby(listLocalHosts(operatorCount)).generation();
         cluster.startGeneration(generation, launcher);
         return generation;
     }
@@ -207,18 +213,7 @@ public final class Upgrade {
                 readReports(Node.listOperators(deployment, standby.sourceGeneration()), StatusClient.POLL_TIMEOUT);
         List<OperatorReport> green = readReports(Node.listOperators(deployment, generation), StatusClient.POLL_TIMEOUT);
         UpgradeStatus status = UpgradeStatus.fromReports(standby, blue, green);
-        if (!cluster.listGenerations().contains(standby.sourceGeneration())) {
-            status = status.withRetiredSource();
-        }
-        // Release 0.1.0 reports no service and no history id, so the gateways of a restored exchange refuse it.
-        if (status.isReadyForAnnouncement()
-                && green.stream().anyMatch(report -> report.service() == null)
-                && ExchangeHistory.loadHistory(deployment).historyId() != 0) {
-            return status.withStage(UpgradeStatus.Stage.AWAITING_GATEWAYS);
-        }
-        return status.isReadyForAnnouncement() && FirstArchive.isAwaited(cluster, standby.sourceGeneration())
-                ? status.withStage(UpgradeStatus.Stage.AWAITING_ARCHIVE)
-                : status;
+        return cluster.listGenerations().contains(standby.sourceGeneration()) ? status : status.withRetiredSource();
     }
 
     /**
@@ -227,14 +222,6 @@ public final class Upgrade {
      */
     public long announce(int generation, long handoffEpoch) {
         ClusterConfig standby = deployment.loadCluster(generation);
-        FirstArchive.checkArchivesAreServed(
-                deployment,
-                standby.rulesVersion(),
-                cluster.getStatusClient()
-                        .readStatuses(Node.listOperators(deployment, generation))
-                        .values());
-        new LayoutCheck(cluster).checkWitnesses(generation);
-
         var announcement = new Announcement(
                 deployment.exchange().exchangeId(),
                 Approvals.getNextAnnouncementId(readHistory()),
@@ -244,7 +231,7 @@ public final class Upgrade {
                 standby.adoptsState());
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
-            approveWithLocalKeys(standby, announcement.id());
+            new Approvals(deployment, registry).postApprovals(standby, announcement.id());
             postUntilAnswered(SignedAnnouncement.signAnnouncement(announcement, key));
         } catch (RegistryException e) {
             throw new UserInputException("the registry did not accept the announcement: " + e.getMessage(), e);
@@ -338,17 +325,6 @@ public final class Upgrade {
             throw new UserInputException("the registry did not accept the approval: " + e.getMessage(), e);
         }
         return announcementId;
-    }
-
-    private void approveWithLocalKeys(ClusterConfig standby, long announcementId) {
-        try {
-            new Approvals(deployment, registry).postApprovals(standby, announcementId);
-        } catch (RegistryRefusalException e) {
-            // The registry of release 0.1.0 has no route for approvals, and requires none.
-            if (e.getCode() != RefusalCode.NOT_FOUND) {
-                throw e;
-            }
-        }
     }
 
     private static boolean isPendingBefore(UpgradeStatus status, long handoffEpoch) {

@@ -17,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,24 +40,32 @@ public final class UpgradeCommand implements Subcommand {
 
     @Command(
             name = "run",
-            description = "Do a whole upgrade on this machine: operators, then gateways, then the registry.")
+            description =
+                    "Do a whole upgrade on this machine: hand off, restart the other servers, and raise the rules.")
     void runUpgrade(
             @Mixin DeploymentOption deployment,
             @Mixin BuildOptions build,
-            @Option(names = "--timeout-s", paramLabel = "SECONDS", defaultValue = "7200") long timeoutS)
+            @Option(names = "--timeout-s", paramLabel = "SECONDS", defaultValue = "7200") long timeoutS,
+            @Option(names = "--keep-rules", description = "Stop before 'raise-rules', so that you can still go back.")
+                    boolean keepsRules)
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment).setArchiveStartTimeout(Duration.ofSeconds(timeoutS));
         SettingsCheck.checkAllTables(cluster.getDeployment());
-        boolean isEarlierRelease = build.isEarlierRelease();
+        int newestVersion = build.readCompatibleRulesVersion(cluster);
+        boolean isEarlierRelease = newestVersion < RulesVersion.CURRENT;
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
                 .setAdoptsState(build.adoptsState())
                 .setRestartsArchives(!isEarlierRelease)
-                .upgradeServers(
-                        build.getOperatorCount(cluster),
-                        build.createLauncher(),
-                        build.getRulesVersion(cluster),
-                        () -> restartServers(cluster, build, isEarlierRelease));
-        System.out.println("Generation " + generation + " is active.");
+                .upgradeServers(build.getOperatorCount(cluster), build.createLauncher(), () -> {
+                    restartServers(cluster, build, isEarlierRelease);
+                    if (!keepsRules
+                            && !isEarlierRelease
+                            && new RulesRaise(cluster).raiseRules(newestVersion, Set.of())) {
+                        printRaise(newestVersion);
+                    }
+                });
+        System.out.println("Generation " + generation + " is active, with rules_version="
+                + new Upgrade(cluster).readActiveRulesVersion() + ".");
     }
 
     private static void restartServers(LocalCluster cluster, BuildOptions build, boolean isEarlierRelease) {
@@ -96,12 +106,12 @@ public final class UpgradeCommand implements Subcommand {
         if (hosts == null && publicKeys.isPresent()) {
             throw new UserInputException("--public-keys needs --hosts");
         }
-        int rulesVersion = build.getRulesVersion(cluster);
+        build.readCompatibleRulesVersion(cluster);
         int generation = ProvisioningLock.callWithUpgradeLock(cluster.getDeployment(), () -> {
             PendingUpgrade.recordEndIfActive(cluster.getDeployment(), upgrade.findActiveGeneration());
             int standbyGeneration = hosts == null
-                    ? upgrade.startOrFindStandby(build.getOperatorCount(cluster), build.createLauncher(), rulesVersion)
-                    : upgrade.createOrFindStandby(hosts, rulesVersion, publicKeys.createProvisioner());
+                    ? upgrade.startOrFindStandby(build.getOperatorCount(cluster), build.createLauncher())
+                    : upgrade.createOrFindStandby(hosts, publicKeys.createProvisioner());
             publicKeys.publishBundles(cluster.getDeployment());
             PendingUpgrade.recordEnd(cluster.getDeployment());
             return standbyGeneration;
@@ -215,6 +225,36 @@ public final class UpgradeCommand implements Subcommand {
         if (Files.isDirectory(Bundle.getDirectory(cluster.getDeployment()))) {
             System.out.println("Give each host its new bundle from " + Bundle.writeBundles(cluster.getDeployment()));
         }
+    }
+
+    @Command(
+            name = "raise-rules",
+            description = "Switch to this release's rules, once every server runs it. It cannot be reversed.")
+    void raiseRules(
+            @Mixin DeploymentOption deployment,
+            @Option(
+                            names = RulesRaise.ASSUMPTION_OPTION,
+                            split = ",",
+                            paramLabel = "SERVER",
+                            description = "Servers that do not answer, and will start on this release.")
+                    @Nullable
+                    List<String> assumedNames) {
+        LocalCluster cluster = attachCluster(deployment);
+        Set<Node> assumedNodes = Objects.requireNonNullElse(assumedNames, List.<String>of()).stream()
+                .map(Node::parseName)
+                .collect(Collectors.toSet());
+        if (new RulesRaise(cluster).raiseRules(RulesVersion.CURRENT, assumedNodes)) {
+            // The raise was the last step of an interrupted 'upgrade run'.
+            PendingUpgrade.recordEnd(cluster.getDeployment());
+            printRaise(RulesVersion.CURRENT);
+        } else {
+            System.out.println(
+                    "The exchange already runs rules_version=" + new Upgrade(cluster).readActiveRulesVersion() + ".");
+        }
+    }
+
+    private static void printRaise(int rulesVersion) {
+        System.out.println("Raised the rules to rules_version=" + rulesVersion + ".");
     }
 
     @Command(name = "rules-version", description = "Print the newest rules version of this release.")

@@ -8,7 +8,6 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.ProvisioningLock;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -53,24 +52,23 @@ public final class UpgradeRun {
         return this;
     }
 
-    /** Upgrades to the build of {@code launcher}, and returns the new generation. On a failure both clusters keep running, and a repetition continues. */
-    public int upgradeOperators(int operatorCount, JavaLauncher launcher, int rulesVersion) {
-        return upgradeServers(operatorCount, launcher, rulesVersion, () -> {});
+    /** Hands off to the build of {@code launcher} under the same rules, and returns the new generation. On a failure both clusters keep running, and a repetition continues. */
+    public int upgradeOperators(int operatorCount, JavaLauncher launcher) {
+        return upgradeServers(operatorCount, launcher, () -> {});
     }
 
-    /** The same, with {@code restarts} of the other servers as its last step. */
-    int upgradeServers(int operatorCount, JavaLauncher launcher, int rulesVersion, Runnable restarts) {
+    /** The same, followed by {@code lastSteps}, which a repetition also runs. */
+    int upgradeServers(int operatorCount, JavaLauncher launcher, Runnable lastSteps) {
         return ProvisioningLock.callWithUpgradeLock(cluster.getDeployment(), () -> {
-            int generation = replaceCluster(operatorCount, launcher, rulesVersion);
-            restarts.run();
+            int generation = replaceCluster(operatorCount, launcher);
+            lastSteps.run();
             PendingUpgrade.recordEnd(cluster.getDeployment());
             return generation;
         });
     }
 
-    private int replaceCluster(int operatorCount, JavaLauncher launcher, int rulesVersion) {
-        FirstArchive.startIfRequired(cluster, upgrade.findActiveGeneration());
-        int generation = upgrade.startOrFindStandby(operatorCount, launcher, rulesVersion);
+    private int replaceCluster(int operatorCount, JavaLauncher launcher) {
+        int generation = upgrade.startOrFindStandby(operatorCount, launcher);
         for (int abortCount = 0; !attemptHandoff(generation); ) {
             UpgradeStatus status = upgrade.getStatus(generation);
             if (!status.isAbortedForLag() && ++abortCount == MAX_ABORT_COUNT) {
@@ -81,18 +79,7 @@ public final class UpgradeRun {
         int oldGeneration = waitForStatus(generation, status -> status.stage() == UpgradeStatus.Stage.COMPLETE)
                 .oldGeneration();
         if (restartsArchives) {
-            // An archive of the earlier release cannot index the new rules, so it must not wait for one that fails to
-            // start.
-            List<Node> archives = Node.listArchives(cluster.getDeployment());
-            List<Node> runningArchives = archives.stream()
-                    .filter(node -> cluster.findProcess(node).isPresent())
-                    .toList();
-            upgrade.restartNodes(runningArchives, launcher);
-            upgrade.restartNodes(
-                    archives.stream()
-                            .filter(node -> !runningArchives.contains(node))
-                            .toList(),
-                    launcher);
+            upgrade.restartNodes(Node.listArchives(cluster.getDeployment()), launcher);
         }
         upgrade.retire(oldGeneration);
         progress.accept("Retired generation " + oldGeneration + ".");

@@ -54,8 +54,6 @@ public record UpgradeStatus(
         SUPERSEDED,
         /** It reaches fewer gateways than the old cluster does, so it could not serve their clients. */
         AWAITING_GATEWAYS,
-        /** No archive indexes the log yet, which an upgrade from release 0.1.0 needs. */
-        AWAITING_ARCHIVE,
         READY,
         ANNOUNCED,
         /** The last announcement was aborted. The new cluster is ready for another. */
@@ -121,7 +119,7 @@ public record UpgradeStatus(
                 .orElse("the reason is in the log of the operator that led the old cluster then");
     }
 
-    /** The new cluster's own figure is too low if it is cut off, and runs a release that does not allow for that. */
+    /** The new cluster's own figure can be too low just after it is cut off. */
     private static long getLagMs(OperatorReport greenLeader, Optional<OperatorReport> blueLeader) {
         long importLagMs = greenLeader.handoff().importLagMs();
         long blueTimeMs = blueLeader.map(report -> report.execution().timeMs()).orElse(0L);
@@ -181,8 +179,7 @@ public record UpgradeStatus(
                 .isPresent()) {
             return Stage.AWAITING_GATEWAYS;
         }
-        // Gateways of release 0.1.0 disconnect from an aborted cluster until it is announced again.
-        if (progress.missingShardCount() > 0 && phase != HandoffPhase.ABORTED) {
+        if (progress.missingShardCount() > 0) {
             return Stage.AWAITING_GATEWAYS;
         }
         return phase == HandoffPhase.ABORTED ? Stage.ABORTED : Stage.READY;
@@ -232,7 +229,7 @@ public record UpgradeStatus(
         return stage == Stage.HANDED_OFF ? withStage(Stage.COMPLETE) : this;
     }
 
-    UpgradeStatus withStage(Stage newStage) {
+    private UpgradeStatus withStage(Stage newStage) {
         return new UpgradeStatus(
                 oldGeneration,
                 newGeneration,
@@ -273,8 +270,6 @@ public record UpgradeStatus(
             case AWAITING_GATEWAYS -> " (gateways cannot use the order or feed ports of the new cluster)";
             case SUPERSEDED ->
                 " (another cluster has taken over; run 'lucerna upgrade retire --generation " + newGeneration + "')";
-            case AWAITING_ARCHIVE ->
-                " (no archive indexes the log yet; add one if there is none, or fills would be lost)";
             case ANNOUNCED, HANDED_OFF, COMPLETE -> handoffEpoch == 0 ? "" : " handoffEpoch=" + handoffEpoch;
             case UNREACHABLE -> " (no majority of the new operators answers; start them)";
             case UNKNOWN -> " (neither cluster has a leader that answers)";

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.launcher.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -17,10 +16,8 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.doctor.DoctorCommand;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
-import com.lucerna.exchange.launcher.provision.LayoutCheck;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.launcher.provision.ServerChanges;
-import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.TlsCredentials;
@@ -268,24 +265,6 @@ class LayoutCheckTest {
         addStandby(deployment, List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), RulesVersion.CURRENT);
 
         assertRefused(new MoveNodeCommand(), "operator-1-2=127.0.0.1", "site=a would leave 1 of 3 operators");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void releaseWithoutAManifestCannotFollowTheRemovalOfAGateway(boolean isRunning) throws IOException {
-        Deployment deployment = createDeployment("");
-        addStandby(deployment, List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), RulesVersion.V4);
-        deployment.updateManifest(draft -> draft.removedGatewayIds.add(0));
-        var cluster = new LocalCluster(Deployment.load(directory), true);
-        if (isRunning) {
-            startServers(Node.listOperators(deployment, 2));
-            assertThatCode(() -> new LayoutCheck(cluster).checkWitnesses(2)).doesNotThrowAnyException();
-            stopServers();
-            hasManifestGauge = false;
-            startServers(Node.listOperators(deployment, 2));
-        }
-
-        assertThatThrownBy(() -> new Upgrade(cluster).announce(2, 10)).hasMessageContaining("removed gateway ids=[0]");
     }
 
     @Test

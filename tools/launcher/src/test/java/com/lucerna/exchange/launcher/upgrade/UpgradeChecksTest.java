@@ -110,29 +110,13 @@ class UpgradeChecksTest {
     }
 
     @Test
-    void refusesAClusterThatServesNoArchiveWhileTheExchangeHasOne() throws IOException {
-        List<JsonNode> firstRelease = List.of(JsonMapper.shared().valueToTree(Map.of("generation", 2)));
-        List<JsonNode> laterRelease = List.of(JsonMapper.shared().valueToTree(Map.of("service", Map.of())));
-        DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK);
-
-        assertThatThrownBy(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, firstRelease))
-                .hasMessageContaining("serves no archive");
-        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, laterRelease))
+    void refusesAReleaseThatCannotFollowTheActiveCluster() {
+        assertThatThrownBy(() -> BuildOptions.checkCompatible(RulesVersion.PREVIOUS, RulesVersion.CURRENT))
+                .hasMessageContaining("never go back");
+        assertThatThrownBy(() -> BuildOptions.checkCompatible(RulesVersion.V5, RulesVersion.V5))
+                .hasMessageContaining("links only");
+        assertThatCode(() -> BuildOptions.checkCompatible(RulesVersion.PREVIOUS, RulesVersion.PREVIOUS))
                 .doesNotThrowAnyException();
-
-        assertThatThrownBy(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, List.of()))
-                .hasMessageContaining("no operator of the new cluster answers");
-        deployment.updateManifest(draft -> draft.archives.clear());
-        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, RulesVersion.V2, firstRelease))
-                .doesNotThrowAnyException();
-    }
-
-    @Test
-    void refusesAReleaseThatLacksTheActiveOrTheRequestedRules() {
-        assertThatThrownBy(() -> BuildOptions.selectRulesVersion(null, 3, 4)).hasMessageContaining("never go back");
-        assertThatThrownBy(() -> BuildOptions.selectRulesVersion(5, 4, 4)).hasMessageContaining("exceeds");
-        assertThat(BuildOptions.selectRulesVersion(3, 4, 3)).isEqualTo(3);
-        assertThat(BuildOptions.selectRulesVersion(null, 3, 3)).isEqualTo(3);
     }
 
     @Test
