@@ -48,7 +48,7 @@ final class ControlCommand implements Runnable {
             output.printf(
                     "The set-up ended %.0f s before time 0.%n", -context.clock().getRunSeconds());
             controller.startRun().join();
-            controller.finishRun();
+            controller.finishRun(output::println);
         }
         options.writeResult(context, ProcessResult.CONTROLLER_INDEX, null);
     }

@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,10 +147,10 @@ public final class Controller implements AutoCloseable {
     }
 
     /** Makes the final reads and checks, once every event has ended. The context then holds the evidence. */
-    public void finishRun() {
+    public void finishRun(Consumer<String> progressPrinter) {
         context.clock().sleepUntil(workload.getDurationSeconds());
         try {
-            readFinalState();
+            readFinalState(progressPrinter);
             registryMonitor.finishMonitoring(administrator::readStatistics);
         } catch (StallException e) {
             e.reportFinalReads(context);
@@ -170,11 +171,11 @@ public final class Controller implements AutoCloseable {
         administrator.close();
     }
 
-    private void readFinalState() {
+    private void readFinalState(Consumer<String> progressPrinter) {
         administrator.runTask(
                 () -> FinalState.waitForQuiescence(administrator.getThread(), administrator.getSession(), 0));
         systemBalances.addBalances(readSystemAccounts());
-        systemBalances.addBalances(new OfflineAccountAudit(context).readAccounts(administrator));
+        systemBalances.addBalances(new OfflineAccountAudit(context, progressPrinter).readAccounts(administrator));
         context.evidence().addBalances(systemBalances.getBalances());
         administrator.runTask(() -> {
             if (liquidations != null) {

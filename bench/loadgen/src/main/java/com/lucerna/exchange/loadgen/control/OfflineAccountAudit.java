@@ -10,21 +10,28 @@ import com.lucerna.exchange.loadgen.session.ClientSession;
 import com.lucerna.exchange.loadgen.session.Futures;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Makes the final read of every offline account, in pages over one session. */
 final class OfflineAccountAudit {
     private static final int ACCOUNTS_PER_RANGE = 20_000;
     private static final int MAX_CONCURRENT_RANGES = 8;
+    private static final long PRINT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final RunContext context;
     private final RunPlan plan;
     private final TransferChecker transfers;
     private final AtomicLong pageCount = new AtomicLong();
     private final Balances.Accumulator balances = new Balances.Accumulator();
+    private final Consumer<String> progressPrinter;
+    private long readCount;
+    private long lastPrintNs = System.nanoTime();
 
-    OfflineAccountAudit(RunContext context) {
+    OfflineAccountAudit(RunContext context, Consumer<String> progressPrinter) {
+        this.progressPrinter = progressPrinter;
         this.context = context;
         plan = context.plan();
         transfers = new TransferChecker(context.getViolations());
@@ -57,11 +64,23 @@ final class OfflineAccountAudit {
         return session.read(Queries.encodeAccountsQuery(minId, maxId), AccountPage::decode)
                 .thenCompose(page -> {
                     addPage(page);
+                    printProgressIfDue(page.accounts().size());
                     pageCount.incrementAndGet();
                     return page.nextAccountId() < 0
                             ? Futures.createCompleted()
                             : readRange(session, page.nextAccountId(), maxId);
                 });
+    }
+
+    private void printProgressIfDue(int pageAccountCount) {
+        readCount += pageAccountCount;
+        if (System.nanoTime() - lastPrintNs >= PRINT_INTERVAL_NS) {
+            lastPrintNs = System.nanoTime();
+            progressPrinter.accept("checking the offline accounts: %,d of %,d"
+                    .formatted(
+                            readCount,
+                            plan.getRoles().getSweeperIndex() - plan.getRoles().getSessionCount()));
+        }
     }
 
     private void addPage(AccountPage page) {

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -22,6 +23,7 @@ import org.HdrHistogram.Histogram;
 /** The figures of the report over one or more phases. */
 final class PhaseFigures {
     private static final double TIMELY_SHARE = 0.99;
+    private static final int STEADY_SECOND_COUNT = 5;
     private static final int SLOTS_PER_SECOND = (int) (1e9 / LoadRecorder.TIMELY_NS);
 
     private final MergedResults results;
@@ -60,7 +62,10 @@ final class PhaseFigures {
         figures.put("max_maker_gap_ms", getPercentileMs(Timing.MAKER_GAP, 100));
         figures.put("offered_per_s", getCount(Count.OFFERED) / durationSeconds);
         figures.put("acked_per_s", getCount(Count.ACKNOWLEDGED) / durationSeconds);
+        figures.put("worst_second_accepted_share", computeWorstSecondAcceptedShare());
         figures.put("refused_share", getShare(Count.REFUSED, Count.OFFERED));
+        figures.put("risk_reducing_refused_share", getShare(Count.RISK_REDUCING_REFUSED, Count.RISK_REDUCING_ANSWERED));
+        figures.put("logins_per_s", getCount(Count.LOGINS) / durationSeconds);
         figures.put("unanswered_count", getCount(Count.UNANSWERED));
         figures.put("offline_skipped_count", getCount(Count.SKIPPED));
         figures.put("business_reject_share", getShare(Count.BUSINESS_REJECTED, Count.OFFERED));
@@ -144,6 +149,23 @@ final class PhaseFigures {
                 .mapToDouble(index -> Histograms.getPercentileMs(results.seconds.get(index).latency, 99))
                 .max()
                 .orElse(0);
+    }
+
+    /** Each second is compared with the run's best steady rate, or with its own offered count if that is lower. */
+    private double computeWorstSecondAcceptedShare() {
+        int windowSize = Math.min(STEADY_SECOND_COUNT, results.seconds.size());
+        double bestSteadyRate = IntStream.rangeClosed(0, results.seconds.size() - windowSize)
+                .mapToDouble(start -> results.seconds.subList(start, start + windowSize).stream()
+                        .collect(Collectors.averagingLong(second -> second.receivedCount)))
+                .max()
+                .orElseThrow();
+        return listSecondIndexes()
+                .mapToObj(results.seconds::get)
+                .filter(second -> second.offeredCount > 0)
+                .mapToDouble(second ->
+                        Math.min(1, second.receivedCount / Math.clamp(bestSteadyRate, 1, (double) second.offeredCount)))
+                .min()
+                .orElse(Double.NaN);
     }
 
     double getShare(Count part, Count whole) {

@@ -11,6 +11,8 @@ public enum Count {
     RISK_REDUCING_REFUSED,
     /** Messages that fell due while an event kept their sender offline. They are not offered. */
     SKIPPED,
+    /** Accepted logins of any session, whether it had lost its connection or moved. */
+    LOGINS,
     READS,
     READS_REFUSED,
     FULL_FEED_EVENTS,

@@ -114,6 +114,13 @@ public final class LoadRecorder {
         recordLate(scheduledNs);
     }
 
+    /** Ignores the logins of the preload and of the final check. */
+    public void recordLogin(double runSeconds) {
+        if (runSeconds >= 0 && runSeconds < workload.getDurationSeconds()) {
+            addCount(workload.findPhaseIndex(runSeconds), Count.LOGINS, 1);
+        }
+    }
+
     public LiveSecond describeSecond(int secondIndex) {
         Second second = getSecond(secondIndex * SECOND_NS);
         return new LiveSecond(

@@ -80,7 +80,7 @@ public final class LocalRun {
 
     /** Makes the controller's final checks, and returns the results of all processes. */
     public List<ProcessResult> collectResults() {
-        controller.finishRun();
+        controller.finishRun(progressPrinter);
         ProcessResult ownResult = ResultFiles.createResult(
                 context, source, ProcessResult.CONTROLLER_INDEX, null, ResultFiles.UNLIMITED_BYTES);
         return Stream.concat(Stream.of(ownResult), workers.stream().map(WorkerProcess::readResult))

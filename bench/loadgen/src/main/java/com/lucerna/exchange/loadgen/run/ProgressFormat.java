@@ -36,7 +36,11 @@ public final class ProgressFormat {
                                 .flatMap(worker -> worker.lastSeconds().stream())
                                 .toList());
             case DRAINING -> "waiting for the last answers";
-            case AUDITING -> "checking every account against its history";
+            case AUDITING ->
+                "checking every account against its history: %,d traders' accounts so far"
+                        .formatted(workers.stream()
+                                .mapToLong(Progress::auditedAccountCount)
+                                .sum());
         };
     }
 

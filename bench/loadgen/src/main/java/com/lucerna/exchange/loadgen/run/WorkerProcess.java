@@ -32,7 +32,7 @@ final class WorkerProcess implements AutoCloseable {
     private final int workerIndex;
     private final Process process;
     private final Path resultFile;
-    private volatile Progress progress = new Progress(Progress.Stage.WAITING_FOR_SETUP, 0, List.of());
+    private volatile Progress progress = new Progress(Progress.Stage.WAITING_FOR_SETUP, 0, 0, List.of());
 
     /** {@code workloadArguments} are the workload's file and options. */
     WorkerProcess(

@@ -185,6 +185,7 @@ public final class ClientSession {
         @Override
         public void onLogin(LoginReplyDecoder reply) {
             thread.countReply();
+            thread.getRecorder().recordLogin(thread.getContext().clock().getRunSeconds());
             requestListener.onLogin(reply);
             feedListener.onLogin(reply);
             login.complete(true);

@@ -122,7 +122,11 @@ final class LoadGroup {
     CompletableFuture<Boolean> auditAccounts() {
 
         var audit = new AccountAudit(context, services.transfers().getChecker());
-        return Futures.runEach(traders, MAX_CONCURRENT_AUDITS, trader -> auditTrader(trader, audit))
+        return Futures.runEach(
+                        traders,
+                        MAX_CONCURRENT_AUDITS,
+                        trader -> auditTrader(trader, audit)
+                                .thenApply(_ -> services.auditedCount().incrementAndGet()))
                 .thenApply(_ -> audit.addEvidence());
     }
 

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param lastSeconds the figures of a recent second, from each load thread
  */
-public record Progress(Stage stage, long preloadedOrderCount, List<LoadRecorder.LiveSecond> lastSeconds) {
+public record Progress(
+        Stage stage, long preloadedOrderCount, long auditedAccountCount, List<LoadRecorder.LiveSecond> lastSeconds) {
     /** The stages of a worker, in order. */
     public enum Stage {
         WAITING_FOR_SETUP,

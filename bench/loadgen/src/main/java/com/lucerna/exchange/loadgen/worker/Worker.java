@@ -35,6 +35,7 @@ public final class Worker {
     private final List<ClientThread> threads = new ArrayList<>();
     private final List<LoadGroup> groups = new ArrayList<>();
     private final AtomicLong preloadedCount = new AtomicLong();
+    private final AtomicLong auditedCount = new AtomicLong();
     private final RegistryTransfers transfers;
     private final Observers observers;
     private final FeedHandlers feedHandlers;
@@ -51,7 +52,8 @@ public final class Worker {
         var feedThread = new ClientThread("market-data", context, /* isCpuPlacementEnabled= */ false);
         var feedLatency = new FeedLatencyProbe();
         feedHandlers = new FeedHandlers(feedThread, feedLatency);
-        var services = new WorkerServices(new BestPrices(plan), feedLatency, feedHandlers, transfers, preloadedCount);
+        var services = new WorkerServices(
+                new BestPrices(plan), feedLatency, feedHandlers, transfers, preloadedCount, auditedCount);
         int[] clientIndexes = plan.listWorkerClients(workerIndex);
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
             threads.add(new ClientThread("load-" + threadIndex, context, isCpuPlacementEnabled));
@@ -73,6 +75,7 @@ public final class Worker {
         return new Progress(
                 stage,
                 preloadedCount.get(),
+                auditedCount.get(),
                 groups.stream()
                         .map(LoadGroup::getLastSecond)
                         .flatMap(Optional::stream)

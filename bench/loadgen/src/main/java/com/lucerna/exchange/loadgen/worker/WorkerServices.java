@@ -10,4 +10,5 @@ record WorkerServices(
         FeedLatencyProbe feedLatency,
         FeedHandlers feedHandlers,
         RegistryTransfers transfers,
-        AtomicLong preloadedCount) {}
+        AtomicLong preloadedCount,
+        AtomicLong auditedCount) {}

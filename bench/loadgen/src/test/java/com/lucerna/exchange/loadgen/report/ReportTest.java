@@ -87,6 +87,33 @@ final class ReportTest {
     }
 
     @Test
+    void reportsLoginsAndTheAcceptedShareOfAnOverload() {
+        WorkloadSource source = Workloads.loadSmoke(1);
+        RunContext context = createContext(source, 1);
+        var recorder = new LoadRecorder(context.getWorkload());
+        for (int second = 0; second < 11; second++) {
+            int phaseIndex = context.getWorkload().findPhaseIndex(second);
+            long timeNs = second * 1_000 * MILLISECOND_NS;
+            recorder.recordOffered(phaseIndex, timeNs, second < 4 ? 10 : 300);
+            for (int count = second < 4 ? 10 : second == 10 ? 60 : 100; count > 0; count--) {
+                recorder.recordAcknowledgment(phaseIndex, timeNs, ResultCode.OK);
+            }
+        }
+        for (int second = -5; second < 15; second++) {
+            recorder.recordLogin(second);
+        }
+        writeResult(context, source, 0, recorder);
+
+        JsonNode phases = mergeResults(source).get("phases");
+        assertThat(phases.findValues("worst_second_accepted_share"))
+                .extracting(JsonNode::asDouble)
+                .containsExactly(1.0, 0.6);
+        assertThat(phases.findValues("logins_per_s"))
+                .extracting(JsonNode::asDouble)
+                .containsExactly(1.0, 1.0);
+    }
+
+    @Test
     void reportsUnansweredAsInfiniteAndMissingWorkerAsUnchecked() {
         WorkloadSource source = Workloads.loadSmoke(1);
         RunContext context = createContext(source, 2);
