@@ -105,6 +105,7 @@
     <field name="historyId" id="3" type="OptionalInt64" sinceVersion="2"/>
     <field name="acceptsAbsence" id="30" type="Flag" sinceVersion="4"/>
     <field name="answersHeartbeats" id="31" type="Flag" sinceVersion="4"/>
+    <field name="hasFeedStall" id="32" type="Flag" sinceVersion="6" description="This gateway's feeds are stalled, or were within 5 s"/>
   </sbe:message>
   <!-- The gateway's own and immediate answer to a Heartbeat with a timeMs other than 0, if the Hello has answersHeartbeats. -->
   <sbe:message name="HeartbeatReply" id="159" sinceVersion="4">
@@ -179,6 +180,7 @@
   <!-- This session has unanswered requests, and the gateway has heard no operator for 300 ms, or one of its feeds has
        stalled for 2 s. The client may try another gateway, as after Draining. Otherwise nothing changes. -->
   <sbe:message name="CutOff" id="166" sinceVersion="2">
+    <field name="isFeedOnly" id="1" type="Flag" sinceVersion="6" description="The gateway reaches the leader, and only a feed has stalled"/>
   </sbe:message>
   <!-- The API key's listen keys before this generation have ended. Sent only on the slots of the web API. -->
   <sbe:message name="ListenKeyEnded" id="169" sinceVersion="4">

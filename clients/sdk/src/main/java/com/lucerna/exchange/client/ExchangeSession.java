@@ -344,7 +344,7 @@ public final class ExchangeSession {
             expireHeldRequests(nowMs - options.holdTimeoutMs());
         } else if (group.getPolledUntilMs() - monitor.getLastReceiveMs() > IDLE_TIMEOUT_MS) {
             connector.replaceLink("the gateway was silent for " + (nowMs - monitor.getLastReceiveMs()) + " ms");
-        } else if (isAwaitingReply() && silenceMs > options.responseTimeoutMs()) {
+        } else if (isAwaitingReply() && silenceMs > getReplyTimeoutMs()) {
             connector.replaceLink("the gateway was silent for " + silenceMs + " ms");
         } else {
             if (requests.isAwaitingReply()) {
@@ -377,6 +377,11 @@ public final class ExchangeSession {
     /** Returns whether the gateway's silence must be noticed within seconds. */
     private boolean isWatched() {
         return !streams.subscriptions.isEmpty() || options.cancelOnDisconnect();
+    }
+
+    /** A gateway's notice of an unknown outcome takes a round trip longer over a congested link, which a new connection would share. */
+    private long getReplyTimeoutMs() {
+        return options.responseTimeoutMs() + Math.min(monitor.getRoundTripMs(), options.responseTimeoutMs());
     }
 
     /**
@@ -480,6 +485,9 @@ public final class ExchangeSession {
             }
             case RefusedDecoder.TEMPLATE_ID -> {
                 RefusedDecoder refused = Messages.wrapDecoder(codecs.refused, buffer, offset);
+                if (refused.reason() == RefusalReason.OVERLOADED) {
+                    connector.handleOverload();
+                }
                 answers.handleRefusal(refused);
                 moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
@@ -44,6 +45,7 @@ final class GatewayChoiceTest {
     private final List<String> disconnectReasons = new ArrayList<>();
     private long nowMs = 1_000_000;
     private int clusterDelayMs = 10;
+    private boolean hasFeedStall;
     private int seenLinkCount;
     private long submittedCount;
     private final SessionGroup group =
@@ -101,12 +103,53 @@ final class GatewayChoiceTest {
     }
 
     @Test
-    void staysAndProbesRarelyWhileTheClusterIsSlow() {
+    void staysAndOpensNoProbeWhileTheClusterIsSlow() {
         clusterDelayMs = 1_500;
         runTraffic(60_000);
 
         assertThat(listLoginHosts()).containsExactly("a");
-        assertThat(network.links).hasSizeBetween(3, 1 + 2 * 8);
+        assertThat(network.links).hasSize(1);
+        assertEachRequestAnsweredOnce();
+    }
+
+    /** A {@code Hello} takes as long as a heartbeat's reply here, and in fact three times as long. */
+    @Test
+    void staysAndProbesRarelyWhileTheLinksToAllGatewaysAreCongested() {
+        for (int count = 0; count < 10; count++) {
+            delaysMsByHost.replaceAll((_, _) -> 900);
+            runTraffic(3_000);
+            for (int delayMs = 900; delayMs > 0; delayMs -= 10) {
+                int nextDelayMs = delayMs;
+                delaysMsByHost.replaceAll((_, _) -> nextDelayMs);
+                runTraffic(30);
+            }
+        }
+
+        assertThat(listLoginHosts()).containsExactly("a");
+        assertThat(disconnectReasons).isEmpty();
+        assertThat(network.links).hasSizeLessThan(40);
+        assertEachRequestAnsweredOnce();
+    }
+
+    @Test
+    void leavesAStalledFeedOnlyForAGatewayWithoutAStall() {
+        hasFeedStall = true;
+        for (int count = 0; count < 120; count++) {
+            loginLinks.getLast().deliver(new CutOffEncoder(), notice -> notice.isFeedOnly(Flag.YES));
+            runTraffic(500);
+        }
+        assertThat(listLoginHosts()).containsExactly("a");
+        assertThat(network.links).hasSizeBetween(4, 8);
+
+        loginLinks.getLast().deliver(new CutOffEncoder(), notice -> notice.isFeedOnly(Flag.NO));
+        runTraffic(100);
+        assertThat(listLoginHosts()).as("after the loss of the leader").hasSize(2);
+
+        hasFeedStall = false;
+        runTraffic(32_000);
+        loginLinks.getLast().deliver(new CutOffEncoder(), notice -> notice.isFeedOnly(Flag.YES));
+        runTraffic(100);
+        assertThat(listLoginHosts()).hasSize(3);
         assertEachRequestAnsweredOnce();
     }
 
@@ -230,7 +273,13 @@ final class GatewayChoiceTest {
             if (stoppedHosts.contains(link.address.getHostString())) {
                 link.close();
             }
-            scheduleAction(link, 0, () -> link.deliver(new HelloEncoder(), hello -> hello.answersHeartbeats(Flag.YES)));
+            scheduleAction(
+                    link,
+                    0,
+                    () -> link.deliver(
+                            new HelloEncoder(),
+                            hello ->
+                                    hello.answersHeartbeats(Flag.YES).hasFeedStall(hasFeedStall ? Flag.YES : Flag.NO)));
         }
         openLinks.removeIf(link -> !link.isOpen());
         openLinks.forEach(this::serveLink);

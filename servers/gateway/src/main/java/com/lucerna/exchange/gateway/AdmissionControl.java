@@ -65,7 +65,8 @@ final class AdmissionControl {
     private final InputQueue queue;
     private final InputSender sender;
     private final ClusterLinks cluster;
-    private final OverloadControl overload;
+    private final ResultMeter meter;
+    private final RequestCredit credit;
     private final long holdTimeoutNs;
     private final long maxQueueDelayNs;
 
@@ -74,8 +75,10 @@ final class AdmissionControl {
             InputQueue queue,
             InputSender sender,
             ClusterLinks cluster,
-            OverloadControl overload) {
-        this.overload = overload;
+            ResultMeter meter,
+            RequestCredit credit) {
+        this.meter = meter;
+        this.credit = credit;
         this.queue = queue;
         this.sender = sender;
         this.cluster = cluster;
@@ -202,21 +205,30 @@ final class AdmissionControl {
         if (leader.getAdmission() == Admission.NONE || (isNormal && leader.getAdmission() != Admission.ALL)) {
             return leader.isDiskFull() ? RefusalReason.DISK_FULL : RefusalReason.OVERLOADED;
         }
-        return isNormal
-                        && (overload.shouldRefuse(
-                                        client.getBudget().unansweredCount().get(), nowNs)
-                                || sender.getQueueDelayNs(nowNs) > cluster.raiseToDistance(maxQueueDelayNs))
-                ? RefusalReason.OVERLOADED
-                : null;
+        boolean isRefused = commandClass != CommandClass.PRIVILEGED
+                && (credit.shouldRefuse(
+                                !isNormal, client.getBudget().unansweredCount().get(), nowNs)
+                        || (isNormal && sender.getQueueDelayNs(nowNs) > cluster.raiseToDistance(maxQueueDelayNs)));
+        return isRefused ? RefusalReason.OVERLOADED : null;
+    }
+
+    int getRetryAfterMs(RefusalReason reason) {
+        return reason == RefusalReason.OVERLOADED && credit.isLimited()
+                ? credit.getRetryAfterMs()
+                : DEFAULT_RETRY_AFTER_MS;
+    }
+
+    RequestCredit getCredit() {
+        return credit;
     }
 
     /** Counts requests that were forwarded or, with a negative {@code requestCount}, that await a result no longer. */
     void addUnanswered(ClientConnection client, int requestCount) {
         client.getBudget().unansweredCount().addAndGet(requestCount);
-        overload.addUnanswered(requestCount);
+        meter.addUnanswered(requestCount);
     }
 
-    void recordLatency(long latencyNs) {
-        overload.recordLatency(latencyNs);
+    void recordResults(int resultCount, long latencyNs) {
+        meter.recordResults(resultCount, latencyNs);
     }
 }

@@ -44,6 +44,7 @@ final class ClientListener implements LinkListener {
             ReadService reads,
             SubscriptionService subscriptions,
             FeedRelay relay,
+            FeedStallMonitor stallMonitor,
             Consumer<ClientConnection> releaseConnection) {}
 
     /** The attachment of a link on its way to another shard: a copy of its authenticated {@code Login}. */
@@ -86,7 +87,7 @@ final class ClientListener implements LinkListener {
             client.keyDeriver = login.keyDeriver();
             services.sessions().startSession(client, wrapDecoder(loginDecoder, login.frame(), 0));
         } else {
-            services.sessions().sendHello(client);
+            services.sessions().sendHello(client, services.stallMonitor().hasRecentStall());
         }
     }
 
@@ -157,7 +158,7 @@ final class ClientListener implements LinkListener {
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
             long timeMs = wrapDecoder(heartbeatDecoder, buffer, offset).timeMs();
-            if (timeMs != 0 && client.isLoggedIn()) {
+            if (timeMs != 0 && (client.isLoggedIn() || client.state == ClientConnection.State.OBSERVING)) {
                 parts.output()
                         .send(
                                 client,

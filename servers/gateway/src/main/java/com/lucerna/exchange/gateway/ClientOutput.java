@@ -6,7 +6,9 @@ import com.lucerna.exchange.gateway.feed.EventBlock;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
@@ -117,6 +119,10 @@ final class ClientOutput {
                         .status(status)
                         .nextSequence(nextSequence)
                         .subscribeNumber(subscribeNumber));
+    }
+
+    void sendCutOff(ClientConnection client, boolean isFeedOnly) {
+        send(client, begin(new CutOffEncoder()).isFeedOnly(isFeedOnly ? Flag.YES : Flag.NO));
     }
 
     void sendClosing(ClientConnection client, CloseReason reason, String message) {

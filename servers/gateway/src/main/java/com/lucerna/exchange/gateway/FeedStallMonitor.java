@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.Subscription;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
-import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamHeartbeatEncoder;
 
 /**
@@ -20,6 +20,9 @@ final class FeedStallMonitor {
     /** Longer than a failover or a change of the feed source. */
     private static final long NOTICE_DELAY_NS = SECONDS.toNanos(2);
 
+    /** Under overload the feeds of all gateways stall again and again, at different times. */
+    private static final long STALL_MEMORY_NS = SECONDS.toNanos(5);
+
     private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(10);
 
     private static final long MAX_HEARTBEAT_QUEUE_BYTES = 256 << 10;
@@ -28,12 +31,19 @@ final class FeedStallMonitor {
     private final ShardFeeds feeds;
     private long nextCheckNs;
     private long nextWarningNs;
+    private long stallMemoryEndNs;
 
     FeedStallMonitor(ShardParts parts, ShardFeeds feeds) {
         this.parts = parts;
         this.feeds = feeds;
         nextCheckNs = parts.getTimeNs();
         nextWarningNs = nextCheckNs;
+        stallMemoryEndNs = nextCheckNs;
+    }
+
+    /** Returns whether a subscriber that leaves another gateway's stalled feed would be no better off here. */
+    boolean hasRecentStall() {
+        return parts.getTimeNs() - stallMemoryEndNs < 0;
     }
 
     void pollTimers(long nowNs) {
@@ -42,16 +52,19 @@ final class FeedStallMonitor {
             nextWarningNs = nowNs + CHECK_INTERVAL_NS;
             parts.clients().copyConnections().stream()
                     .filter(client -> client.cancelsOnDisconnect && client.state == ClientConnection.State.ACTIVE)
-                    .forEach(
-                            client -> parts.output().send(client, parts.output().begin(new CutOffEncoder())));
+                    .forEach(client -> parts.output().sendCutOff(client, /* isFeedOnly= */ false));
         }
         if (nowNs - nextCheckNs < 0) {
             return;
         }
         nextCheckNs = nowNs + CHECK_INTERVAL_NS;
-        if (feeds.getOperatorFeeds().getStallDurationNs() >= NOTICE_DELAY_NS
-                || feeds.getPublicFeeds().getStallDurationNs() >= NOTICE_DELAY_NS
-                || parts.cluster().getLeaderSilenceNs() >= NOTICE_DELAY_NS) {
+        long stallNs = Math.max(
+                feeds.getOperatorFeeds().getStallDurationNs(),
+                feeds.getPublicFeeds().getStallDurationNs());
+        if (stallNs >= NOTICE_DELAY_NS / 2) {
+            stallMemoryEndNs = nowNs + STALL_MEMORY_NS;
+        }
+        if (stallNs >= NOTICE_DELAY_NS || parts.cluster().getLeaderSilenceNs() >= NOTICE_DELAY_NS) {
             parts.clients().copyConnections().forEach(client -> checkConnection(client, nowNs));
         }
     }
@@ -96,7 +109,10 @@ final class FeedStallMonitor {
                             "the feeds have had no current source for timeoutMs="
                                     + NANOSECONDS.toMillis(STALL_TIMEOUT_NS));
         } else if (durationNs >= NOTICE_DELAY_NS) {
-            parts.output().send(client, parts.output().begin(new CutOffEncoder()));
+            parts.output()
+                    .sendCutOff(
+                            client,
+                            /* isFeedOnly= */ parts.cluster().getLeaderSilenceNs() < OperatorLink.SILENCE_THRESHOLD_NS);
         }
     }
 

@@ -49,7 +49,8 @@ public final class GatewayShard implements Agent {
     private final InputQueue queue;
     private final InputSender sender;
     private final PendingDisconnects disconnects;
-    private final OverloadControl overload;
+    private final ResultMeter resultMeter;
+    private final RequestCredit credit;
     private final AdmissionControl admission;
     private final InputThrottle throttle;
     private final ClientOutput output;
@@ -86,8 +87,9 @@ public final class GatewayShard implements Agent {
         throttle = new InputThrottle(settings);
         sender = new InputSender(shardId, queue, cluster, metrics, nextTickNs);
         disconnects = new PendingDisconnects(shardId, queue);
-        overload = new OverloadControl(nextTickNs);
-        admission = new AdmissionControl(settings, queue, sender, cluster, overload);
+        resultMeter = new ResultMeter(nextTickNs);
+        credit = new RequestCredit(resultMeter);
+        admission = new AdmissionControl(settings, queue, sender, cluster, resultMeter, credit);
         output = new ClientOutput(clock, metrics, this::checkClientQueue);
         clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection, this::revalidateSession);
         feeds = new ShardFeeds(
@@ -107,7 +109,14 @@ public final class GatewayShard implements Agent {
                 roles,
                 parts,
                 new ClientListener.Services(
-                        sessions, intake, outcomes, reads, subscriptions, feeds.getRelay(), this::releaseConnection));
+                        sessions,
+                        intake,
+                        outcomes,
+                        reads,
+                        subscriptions,
+                        feeds.getRelay(),
+                        stallMonitor,
+                        this::releaseConnection));
         roles.addShard(shardIndex, new ShardRoles.Endpoint(network, clientListener));
         if (roles.acceptsConnections(shardIndex)) {
             network.listen(gateway.getClientAddress(), LinkKind.CLIENT, clientListener);
@@ -186,8 +195,8 @@ public final class GatewayShard implements Agent {
         clients.pollTimers(nowNs);
         throttle.pollTimers(nowNs);
         ClusterLoad load = feeds.getOperatorFeeds().getClusterLoad();
-        balancer.pollTimers(nowNs, load);
-        overload.pollTimers(nowNs, load, balancer.getRequestsPerSecond());
+        credit.pollTimers(nowNs, load);
+        balancer.pollTimers(nowNs, load, credit.isLimited());
         if (isDrainRequested) {
             continueDrain(nowNs);
         }
@@ -212,6 +221,7 @@ public final class GatewayShard implements Agent {
     private void publishStatus(long nowNs) {
         boolean hasLeader = cluster.findLeader() != null;
         isReady = hasLeader && !sender.isFenced() && !clients.isDraining();
+        metrics.isCreditLimited.setValue(credit.isLimited() ? 1 : 0);
         metrics.hasLeader.setValue(hasLeader ? 1 : 0);
         metrics.generation.setValue(cluster.getGeneration());
         metrics.term.setValue(cluster.getTerm());
@@ -279,6 +289,11 @@ public final class GatewayShard implements Agent {
         @Override
         public void onLeaderWithoutOrderLink(OperatorLink controlLink, boolean mayHaveLostReports) {
             disconnects.sendOnControlLink(controlLink, mayHaveLostReports, clock.nanoTime());
+        }
+
+        @Override
+        public void onExecutionWait(long waitNs) {
+            resultMeter.setExecutionWaitNs(waitNs);
         }
 
         @Override

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.sbe.CloseReason;
-import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownEncoder;
@@ -66,7 +65,7 @@ final class OutcomeTracker {
     private void completeHeadEntry(ClientConnection client) {
         long latencyNs = parts.getTimeNs() - queue.getReceiveTimeNs(client.headEntry);
         parts.metrics().resultLatencyNs.recordValue(latencyNs);
-        parts.admission().recordLatency(latencyNs);
+        parts.admission().recordResults(queue.getCommandCount(client.headEntry), latencyNs);
         finishEntry(client, client.headEntry, InputQueue.DONE);
         client.outOfOrderCount = 0;
         client.headEntry = queue.getNextOfConnection(client.headEntry);
@@ -158,7 +157,7 @@ final class OutcomeTracker {
                 ClientConnection client = requireNonNull(parts.clients()
                         .findSession(decodeEntry(notifiedPosition).sessionId()));
                 if (client.headEntry == notifiedPosition) {
-                    parts.output().send(client, parts.output().begin(new CutOffEncoder()));
+                    parts.output().sendCutOff(client, /* isFeedOnly= */ false);
                 }
             }
         }

@@ -212,8 +212,10 @@ final class ReadService {
     private boolean startRead(PendingRead pending) {
         pending.isStarted = readsByQueryId.containsKey(pending.queryId);
         if (pending.isStarted) {
+            long maxReadCount = Math.min(
+                    MAX_LEADER_READ_COUNT, parts.admission().getCredit().getMaxReadCount());
             pending.isForFollower |=
-                    leaderReadCount >= MAX_LEADER_READ_COUNT + (pending.isControlRead ? RESERVED_LEADER_READ_COUNT : 0);
+                    leaderReadCount >= maxReadCount + (pending.isControlRead ? RESERVED_LEADER_READ_COUNT : 0);
             leaderReadCount += pending.isForFollower ? 0 : 1;
             sendQuery(pending);
         }

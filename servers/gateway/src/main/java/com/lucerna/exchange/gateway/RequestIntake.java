@@ -215,8 +215,11 @@ final class RequestIntake {
             return;
         }
         verdict.reason = parts.admission().findRefusalReason(client, commandClass, nowNs);
-        verdict.retryAfterMs = AdmissionControl.DEFAULT_RETRY_AFTER_MS;
-        long waitNs = verdict.reason == null && bucket != null ? bucket.tryAcquire(verdict.tokenCount, nowNs) : 0;
+        if (verdict.reason != null) {
+            verdict.retryAfterMs = parts.admission().getRetryAfterMs(verdict.reason);
+            return;
+        }
+        long waitNs = bucket != null ? bucket.tryAcquire(verdict.tokenCount, nowNs) : 0;
         if (waitNs > 0) {
             verdict.reason = RefusalReason.RATE_LIMITED;
             verdict.retryAfterMs = (int) Math.ceilDiv(waitNs, MILLISECONDS.toNanos(1));

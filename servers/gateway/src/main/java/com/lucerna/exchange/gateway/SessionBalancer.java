@@ -25,17 +25,12 @@ final class SessionBalancer {
     private final List<ClientConnection> busyClients = new ArrayList<>();
     private long startNs;
     private long requestCount;
-    private long requestsPerSecond;
+    private boolean wasOverloaded;
     private boolean wasAboveMean;
 
     SessionBalancer(ClientOutput output, long nowNs) {
         this.output = output;
         startNs = nowNs;
-    }
-
-    /** Returns this shard's rate of forwarded requests in the previous interval. */
-    long getRequestsPerSecond() {
-        return requestsPerSecond;
     }
 
     void countRequests(ClientConnection client, int count) {
@@ -51,19 +46,23 @@ final class SessionBalancer {
         requestCount += count;
     }
 
-    void pollTimers(long nowNs, ClusterLoad load) {
+    /** Under overload no shard has room, and a move would only add a login and resends. */
+    void pollTimers(long nowNs, ClusterLoad load, boolean isOverloaded) {
+        wasOverloaded |= isOverloaded;
         if (nowNs - startNs < INTERVAL_NS) {
             return;
         }
-        requestsPerSecond = requestCount * INTERVAL_NS / (nowNs - startNs);
+        long requestsPerSecond = requestCount * INTERVAL_NS / (nowNs - startNs);
         long meanRate = load.requestsPerSecond() / Math.max(1, load.shardCount());
-        boolean isAboveMean = load.shardCount() > 1
+        boolean isAboveMean = !wasOverloaded
+                && load.shardCount() > 1
                 && requestsPerSecond > Math.max(MIN_SHARD_REQUESTS_PER_SECOND, (long) (meanRate * MAX_LOAD_RATIO));
         // The cluster's figure is up to a second older, so a single interval may only show that all rates rose.
         if (isAboveMean && wasAboveMean) {
             moveSessions(requestsPerSecond - meanRate);
         }
         wasAboveMean = isAboveMean;
+        wasOverloaded = false;
         busyClients.clear();
         requestCount = 0;
         startNs = nowNs;

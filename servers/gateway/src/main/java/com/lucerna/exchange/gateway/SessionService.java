@@ -31,7 +31,9 @@ import com.lucerna.exchange.protocol.sbe.SubAccountLoginInputEncoder;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -67,6 +69,10 @@ final class SessionService {
     private final Consumer<ClientConnection> releaseConnection;
     private final Map<Long, PendingLogin> loginsById = new HashMap<>();
     private final ArrayDeque<Long> loginIdsByAge = new ArrayDeque<>();
+
+    /** The logins that await credit, and are not in the input queue yet. */
+    private final SequencedSet<ClientConnection> heldLogins = new LinkedHashSet<>();
+
     private final LoginInputEncoder loginEncoder = new LoginInputEncoder();
     private final LoginReplyEncoder replyEncoder = new LoginReplyEncoder();
     private final DisconnectInputEncoder disconnectEncoder = new DisconnectInputEncoder();
@@ -90,7 +96,7 @@ final class SessionService {
         nextLoginId = random.nextLong();
     }
 
-    void sendHello(ClientConnection client) {
+    void sendHello(ClientConnection client, boolean hasFeedStall) {
         byte[] challenge = new byte[HelloEncoder.challengeLength()];
         random.nextBytes(challenge);
         client.challenge = challenge;
@@ -103,6 +109,7 @@ final class SessionService {
                                 .historyId(gateway.getHistory().historyId())
                                 .acceptsAbsence(Flag.YES)
                                 .answersHeartbeats(Flag.YES)
+                                .hasFeedStall(hasFeedStall ? Flag.YES : Flag.NO)
                                 .putChallenge(challenge, 0, challenge.length));
     }
 
@@ -145,13 +152,6 @@ final class SessionService {
             sendAcceptance(client, login.connectionNumber());
             return;
         }
-        if (parts.admission().isMajorityLost()
-                || parts.clients().isDraining()
-                || !parts.queue().hasRoom()
-                || !hasRoomForLogin(login)) {
-            rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
-            return;
-        }
         long loginId = nextLoginId++;
         client.keyId = login.keyId();
         client.isKeyRevoked = gateway::isRevokedBeforeRestore;
@@ -164,26 +164,66 @@ final class SessionService {
                 .cancelOnDisconnect(login.cancelOnDisconnect())
                 .connectionNumber(login.connectionNumber())
                 .loginId(loginId);
+        client.state = ClientConnection.State.LOGGING_IN;
+        client.challenge = null;
+        // The grace period of cancel-on-disconnect leaves no time to wait.
+        if (client.cancelsOnDisconnect || isUnavailable(client) || (heldLogins.isEmpty() && hasLoginCredit())) {
+            forwardLogin(client);
+        } else if (heldLogins.size() < gateway.getSettings().maxConnections()) {
+            heldLogins.add(client);
+        } else {
+            rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
+        }
+    }
+
+    private boolean hasLoginCredit() {
+        return loginsById.size() < parts.admission().getCredit().getMaxLoginCount();
+    }
+
+    private boolean isUnavailable(ClientConnection client) {
+        return parts.admission().isMajorityLost()
+                || parts.clients().isDraining()
+                || !parts.queue().hasRoom()
+                || !hasRoomForLogin(client);
+    }
+
+    private void forwardLogin(ClientConnection client) {
+        if (isUnavailable(client)) {
+            rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
+            return;
+        }
+        LoginInputDecoder login = decodeLoginInput(client);
         if (client.absenceMs > 0) {
             logAbsence(login, client.absenceMs);
         }
         logLogin(client, LoginKind.INITIAL);
-        loginIdsByAge.add(loginId);
-        client.state = ClientConnection.State.LOGGING_IN;
-        client.challenge = null;
+        loginIdsByAge.add(login.loginId());
+    }
+
+    /** A refusal would cost the client another handshake, so a login without credit waits until its timeout. */
+    private void forwardHeldLogins(long timeoutNs, long nowNs) {
+        while (!heldLogins.isEmpty()) {
+            if (hasLoginCredit() || isUnavailable(heldLogins.getFirst())) {
+                forwardLogin(heldLogins.removeFirst());
+            } else if (nowNs - heldLogins.getFirst().openTimeNs >= timeoutNs) {
+                rejectLogin(heldLogins.removeFirst(), LoginStatus.UNAVAILABLE, 0);
+            } else {
+                return;
+            }
+        }
     }
 
     /** A revoked key passes {@link #authenticate}, so a login replaces a session only once the engine has accepted it. */
-    private boolean hasRoomForLogin(LoginDecoder login) {
+    private boolean hasRoomForLogin(ClientConnection client) {
         int excessCount = parts.clients().getSessionCount()
                 + (loginsById.size() - revalidationCount)
                 - gateway.getSettings().maxConnections();
         return excessCount < 0
                 || (excessCount < InputQueue.MAX_EXCESS_LOGIN_COUNT
-                        && parts.clients().getShares().canReplaceSession(login.keyId(), login.slot()));
+                        && parts.clients().getShares().canReplaceSession(client.keyId, client.slot));
     }
 
-    private void logAbsence(LoginDecoder login, int durationMs) {
+    private void logAbsence(LoginInputDecoder login, int durationMs) {
         AbsenceInputEncoder absence = parts.queue()
                 .begin(new AbsenceInputEncoder())
                 .keyId(login.keyId())
@@ -195,7 +235,7 @@ final class SessionService {
 
     /** Repeats the connection's login, which the engine accepts without a change only while the session still stands. */
     void revalidateSession(ClientConnection client) {
-        if (parts.queue().isHalfFull()) {
+        if (parts.queue().isHalfFull() || !hasLoginCredit()) {
             client.validatedLeaderChangeCount--;
         } else {
             logLogin(client, LoginKind.REVALIDATION);
@@ -332,6 +372,7 @@ final class SessionService {
 
     /** Keeps the login of a closing connection from taking its session later, when the client may be connected elsewhere. */
     void abandonLogin(ClientConnection client) {
+        heldLogins.remove(client);
         long loginId = decodeLoginInput(client).loginId();
         PendingLogin pending = loginsById.remove(loginId);
         if (pending == null) {
@@ -479,6 +520,7 @@ final class SessionService {
     /** Ends the logins that have waited too long. Only one that never left this shard can be refused. */
     void pollTimers(long nowNs) {
         long timeoutNs = MILLISECONDS.toNanos(gateway.getSettings().loginTimeoutMs());
+        forwardHeldLogins(timeoutNs, nowNs);
         while (!loginIdsByAge.isEmpty()) {
             PendingLogin pending = loginsById.get(loginIdsByAge.getFirst());
             if (pending != null && pending.kind() == LoginKind.INITIAL) {

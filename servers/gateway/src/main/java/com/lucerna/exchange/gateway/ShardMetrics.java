@@ -35,6 +35,7 @@ final class ShardMetrics {
     final Gauge inputQueueBytes;
     final Gauge oldestInputAgeMs;
     final Gauge clientQueueBytes;
+    final Gauge isCreditLimited;
     final Gauge hasLeader;
     final Gauge generation;
     final Gauge term;
@@ -67,6 +68,8 @@ final class ShardMetrics {
         inputQueueBytes = metrics.createGauge("gateway_input_queue_bytes", "Memory held by unanswered inputs");
         oldestInputAgeMs = metrics.createGauge("gateway_oldest_input_age_ms", "Age of the oldest unanswered input");
         clientQueueBytes = metrics.createGauge("gateway_client_queue_bytes", "Output that clients have not read");
+        isCreditLimited =
+                metrics.createGauge("gateway_is_overloaded", "1 while new orders and logins are limited by credit");
         hasLeader = metrics.createGauge("gateway_has_leader", "1 while a leader responds");
         generation = metrics.createGauge("gateway_generation", "Cluster generation of the latest leader");
         term = metrics.createGauge("gateway_term", "Term of the latest leader");

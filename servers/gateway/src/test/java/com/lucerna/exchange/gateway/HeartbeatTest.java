@@ -3,12 +3,26 @@ package com.lucerna.exchange.gateway;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatReplyDecoder;
 import org.junit.jupiter.api.Test;
 
 class HeartbeatTest {
+    @Test
+    void answersAnObserver() {
+        ShardFixture fixture = ShardFixture.createStarted();
+        var observer = new TestClient(fixture);
+        observer.send(observer.encodeLogin(ApiKey.derive(ShardFixture.MASTER_SECRET, Limits.OBSERVER_KEY_ID)));
+
+        observer.send(encode(new HeartbeatEncoder(), heartbeat -> heartbeat.timeMs(42)));
+
+        assertThat(observer.takeReceived())
+                .containsExactly("login ACCEPTED", "template " + HeartbeatReplyDecoder.TEMPLATE_ID);
+    }
+
     @Test
     void answersOnlyAHeartbeatWithATimeAndNeedsNoOperatorForIt() {
         ShardFixture fixture = ShardFixture.createStarted();

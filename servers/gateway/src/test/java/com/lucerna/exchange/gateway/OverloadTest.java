@@ -1,16 +1,23 @@
 package com.lucerna.exchange.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ClusterLoadEncoder;
+import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that executes 100 requests a millisecond, for an account with a varying rate and one with 1,000 a second. */
@@ -21,18 +28,31 @@ class OverloadTest {
     private record Request(TestClient client, long sequence, int sendTimeMs) {}
 
     private final ShardFixture fixture = ShardFixture.createStarted(GatewaySettings.DEFAULTS);
-    private final TestClient heavy = logIn(1);
-    private final TestClient light = logIn(2);
+    private final TestClient heavy = logIn(1, 1);
+    private final TestClient light = logIn(2, 2);
+
+    /** One session's window is too small for the heavy account's rate. */
+    private final List<TestClient> heavySessions =
+            IntStream.range(3, 13).mapToObj(sessionId -> logIn(1, sessionId)).toList();
+
     private final ArrayDeque<Request> backlog = new ArrayDeque<>();
     private final Map<TestClient, Long> lastSequences = new HashMap<>();
     private final Map<TestClient, Integer> refusedCounts = new HashMap<>();
     private int nowMs;
     private int maxLatencyMs;
 
-    private TestClient logIn(int accountId) {
+    /** Whether the queue stands before the leader's engine, and not before a link or a disk. */
+    private boolean isEngineTheLimit = true;
+
+    /** The latency without a queue. */
+    private int transitMs;
+
+    private byte[] heavyCommand = TestMessages.ORDER;
+
+    private TestClient logIn(int accountId, int sessionId) {
         fixture.accountId = accountId;
         fixture.requestsPerSecond = 10_000_000;
-        return fixture.logIn(accountId, 0);
+        return fixture.logIn(sessionId, 0);
     }
 
     @BeforeEach
@@ -142,6 +162,7 @@ class OverloadTest {
 
     @Test
     void refusesNothingForNormalJitterWhenABusySessionArrives() {
+        isEngineTheLimit = false;
         runFor(950, 0, CAPACITY_PER_MS);
         for (int second = 0; second < 3; second++) {
             runFor(200, 0, 0);
@@ -155,15 +176,126 @@ class OverloadTest {
         assertThat(refusedCounts).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 0", "10, 0", "100, 70"})
+    void backlogIsBoundedInTimeAtAnyCapacityAndDistance(int capacityPerMs, int distanceMs) {
+        transitMs = distanceMs;
+        runFor(2_000, capacityPerMs / 2, 2 * capacityPerMs);
+        runFor(1_000, 3 * capacityPerMs, capacityPerMs);
+        maxLatencyMs = 0;
+        refusedCounts.clear();
+
+        runFor(1_000, 3 * capacityPerMs, capacityPerMs);
+
+        assertThat(maxLatencyMs).isLessThanOrEqualTo(distanceMs + 25);
+        assertThat(refusedCounts).containsOnlyKeys(heavy);
+        assertThat(refusedCounts.get(heavy)).isCloseTo(2_000 * capacityPerMs + 1_000, withinPercentage(2));
+    }
+
+    @Test
+    void backlogIsShortSoonAfterTheCapacityFallsToAThird() {
+        runFor(1_000, 90, CAPACITY_PER_MS);
+        runFor(600, 90, CAPACITY_PER_MS / 3);
+        assertThat(maxLatencyMs).isLessThan(300);
+        maxLatencyMs = 0;
+
+        runFor(1_000, 90, CAPACITY_PER_MS / 3);
+
+        assertThat(maxLatencyMs).isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    void queueIsBoundedWithoutAReportOfTheLeader() {
+        isEngineTheLimit = false;
+        runFor(1_000, 90, CAPACITY_PER_MS);
+        runFor(1_000, 150, CAPACITY_PER_MS);
+        maxLatencyMs = 0;
+        refusedCounts.clear();
+
+        runFor(2_000, 150, CAPACITY_PER_MS);
+
+        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(refusedCounts).containsOnlyKeys(heavy);
+        assertThat(refusedCounts.get(heavy)).isCloseTo(102_000, withinPercentage(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowDisksCauseNoLastingRefusals(boolean isOverloadedBefore) {
+        runFor(1_000, isOverloadedBefore ? 150 : 50, CAPACITY_PER_MS);
+        transitMs = 200;
+        runFor(isOverloadedBefore ? 4_000 : 0, 50, CAPACITY_PER_MS);
+        refusedCounts.clear();
+
+        runFor(2_000, 50, CAPACITY_PER_MS);
+
+        assertThat(refusedCounts).isEmpty();
+    }
+
+    @Test
+    void refusesCancelsOnlyIfTheyAloneExceedTheCapacity() {
+        runFor(300, 300, CAPACITY_PER_MS);
+        heavyCommand = TestMessages.CANCEL;
+        refusedCounts.clear();
+        runFor(3_000, 90, CAPACITY_PER_MS);
+        assertThat(refusedCounts).doesNotContainKey(heavy);
+
+        runFor(1_500, 150, CAPACITY_PER_MS);
+        maxLatencyMs = 0;
+        runFor(1_000, 150, CAPACITY_PER_MS);
+        assertThat(refusedCounts).containsKey(heavy);
+        assertThat(maxLatencyMs).isLessThanOrEqualTo(50);
+    }
+
+    @Test
+    void refusalSaysWhenTheBacklogWillHaveBeenExecuted() {
+        while (refusedCounts.isEmpty()) {
+            runFor(1, 300, CAPACITY_PER_MS);
+        }
+        int backlogMs = backlog.size() / CAPACITY_PER_MS;
+
+        heavy.sendRequests(1, TestMessages.ORDER);
+
+        assertThat(Messages.wrapDecoder(new RefusedDecoder(), heavy.link.flushedFrames.getLast(), 0)
+                        .retryAfterMs())
+                .isNotEqualTo(AdmissionControl.DEFAULT_RETRY_AFTER_MS)
+                .isCloseTo(backlogMs, withinPercentage(35));
+    }
+
+    @Test
+    void loginsWaitForCreditUnderOverloadAndNoneIsRefused() {
+        runFor(1_000, 300, CAPACITY_PER_MS);
+        List<TestClient> clients =
+                Stream.generate(() -> new TestClient(fixture)).limit(100).toList();
+
+        clients.forEach(client -> client.send(client.encodeLogin(ShardFixture.KEY)));
+        int forwardedCount = Collections.frequency(fixture.leader.takeReceived(), "login");
+        assertThat(forwardedCount).as("one for 64 requests of the credit").isBetween(10, 25);
+
+        clients.getLast().link.close();
+        while (!backlog.isEmpty()) {
+            runFor(1, 0, 2 * CAPACITY_PER_MS);
+        }
+        fixture.advance(200);
+        assertThat(Collections.frequency(fixture.leader.takeReceived(), "login"))
+                .isEqualTo(99 - forwardedCount);
+        assertThat(clients)
+                .allSatisfy(client -> assertThat(client.takeReceived()).isEmpty());
+    }
+
     private void runFor(int durationMs, int heavyRequestsPerMs, int resultsPerMs) {
         for (int endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
             for (int count = 0; count < heavyRequestsPerMs; count += BATCH_SIZE) {
-                sendBatch(heavy, BATCH_SIZE, TestMessages.ORDER);
+                sendBatch(heavySessions.get(nowMs % heavySessions.size()), BATCH_SIZE, heavyCommand);
             }
             sendBatch(light, 1, TestMessages.ORDER);
             fixture.leader.orderLink.flushedFrames.clear();
-            for (int count = 0; count < resultsPerMs && !backlog.isEmpty(); count++) {
+            for (int count = 0;
+                    count < resultsPerMs && !backlog.isEmpty() && nowMs - backlog.getFirst().sendTimeMs >= transitMs;
+                    count++) {
                 Request request = backlog.removeFirst();
+                fixture.leader.executionWaitUs =
+                        isEngineTheLimit ? 1_000 * (nowMs - request.sendTimeMs - transitMs) : 0;
                 fixture.leader.sendResults(request.client, request.sequence);
                 maxLatencyMs = Math.max(maxLatencyMs, nowMs - request.sendTimeMs);
             }
@@ -176,7 +308,7 @@ class OverloadTest {
 
         client.sendRequests(firstSequence, Collections.nCopies(count, command).toArray(byte[][]::new));
         if (client.takeReceived().stream().anyMatch(frame -> frame.contains("OVERLOADED"))) {
-            refusedCounts.merge(client, count, Integer::sum);
+            refusedCounts.merge(client.equals(light) ? light : heavy, count, Integer::sum);
         } else {
             LongStream.range(firstSequence, firstSequence + count)
                     .forEach(sequence -> backlog.add(new Request(client, sequence, nowMs)));

@@ -6,15 +6,21 @@ import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a connected session should move: away from a slow or distant gateway, or back to its preferred one. It probes the
- * present gateway and the target at the same time, so a slow cluster or a slow client moves nothing. Indexes refer to
+ * Decides when a connected session should move: away from a slow or distant gateway, or back to its preferred one. Slow requests cause a probe
+ * only if a heartbeat is slow too. It probes the present gateway and the target at the same time, so a congested network or a slow client moves
+ * nothing. Indexes refer to
  * the session's own order of the gateways.
  */
 final class GatewayBalancer {
     static final int NO_MOVE = -1;
 
-    private static final int MIN_PROBE_INTERVAL_MS = 500;
-    private static final int MAX_PROBE_INTERVAL_MS = 16_000;
+    private static final int MIN_PROBE_INTERVAL_MS = 1_000;
+    private static final int MAX_PROBE_INTERVAL_MS = 32_000;
+    private static final int HOLD_AFTER_OVERLOAD_MS = 5_000;
+
+    /** A gateway is suspected only if a heartbeat takes at least this fraction of a slow request's time. */
+    private static final int SLOW_HEARTBEAT_DIVISOR = 2;
+
     /** One comparison is often wrong when processors are short, and a move repeats requests and replays feeds. */
     private static final int CONFIRMATION_COUNT = 3;
 
@@ -36,11 +42,15 @@ final class GatewayBalancer {
     private final List<InetSocketAddress> gateways;
     private final int probeTimeoutMs;
     private final int returnDelayMs;
+    private final Backoff probeBackoff;
     private @Nullable Comparison comparison;
     private int presentIndex;
     private int lastTargetIndex;
-    private int probeIntervalMs = MIN_PROBE_INTERVAL_MS;
-    private long nextProbeMs = Long.MIN_VALUE;
+    private long overloadEndMs = Long.MIN_VALUE;
+
+    /** The age of the slow request that the next heartbeat is compared with, or 0. */
+    private long slowRequestAgeMs;
+
     private long holdEndMs = Long.MIN_VALUE;
     private long nextReturnMs;
     /** The consecutive comparisons in which the present gateway was much slower than {@link #lastTargetIndex}. */
@@ -54,6 +64,7 @@ final class GatewayBalancer {
     GatewayBalancer(ConnectionContext context, ConnectionOptions options, List<InetSocketAddress> gateways) {
         this.context = context;
         this.gateways = gateways;
+        probeBackoff = new Backoff(context, MIN_PROBE_INTERVAL_MS, MAX_PROBE_INTERVAL_MS);
         probeTimeoutMs = options.responseTimeoutMs();
         int sessionHash = Hashing.hash(Hashing.compoundKey(options.apiKey().keyId(), options.slot()));
         returnDelayMs = MIN_RETURN_DELAY_MS + Math.floorMod(sessionHash, RETURN_SPREAD_MS);
@@ -61,6 +72,7 @@ final class GatewayBalancer {
 
     void handleLogin(int index) {
         presentIndex = index;
+        slowRequestAgeMs = 0;
         distanceComparisonCount = gateways.size() - 1;
         nextReturnMs = context.getNowMs() + returnDelayMs;
     }
@@ -75,8 +87,23 @@ final class GatewayBalancer {
                 && distanceComparisonCount > 0
                 && canStartComparison()) {
             distanceComparisonCount--;
-            handleSlowness();
+            compareWithNextGateway();
+        } else if (slowRequestAgeMs > 0
+                && roundTripMs >= slowRequestAgeMs / SLOW_HEARTBEAT_DIVISOR
+                && canStartComparison()) {
+            compareWithNextGateway();
         }
+        slowRequestAgeMs = 0;
+    }
+
+    /** Returns whether the next heartbeat decides about a comparison. */
+    boolean handleSlowRequests(long ageMs) {
+        slowRequestAgeMs = canStartComparison() ? ageMs : 0;
+        return slowRequestAgeMs > 0;
+    }
+
+    void handleOverload() {
+        overloadEndMs = context.getNowMs() + HOLD_AFTER_OVERLOAD_MS;
     }
 
     /** Returns whether the session has just left a slow gateway, so that delays may be its own. */
@@ -85,19 +112,15 @@ final class GatewayBalancer {
     }
 
     private boolean canStartComparison() {
-        return comparison == null && slowVerdictCount == 0 && context.getNowMs() >= nextProbeMs;
+        return comparison == null
+                && slowVerdictCount == 0
+                && probeBackoff.isDue()
+                && context.getNowMs() >= Math.max(holdEndMs, overloadEndMs);
     }
 
     /** Compares the present gateway with the next one on another host. While slowness lasts, the interval between probes doubles. */
-    void handleSlowness() {
-        long nowMs = context.getNowMs();
-        if (!canStartComparison()) {
-            return;
-        }
-        probeIntervalMs = nowMs > nextProbeMs + probeIntervalMs + MIN_PROBE_INTERVAL_MS
-                ? MIN_PROBE_INTERVAL_MS
-                : Math.min(2 * probeIntervalMs, MAX_PROBE_INTERVAL_MS);
-        nextProbeMs = nowMs + probeIntervalMs;
+    private void compareWithNextGateway() {
+        probeBackoff.recordUse();
         for (int step = 0; step < gateways.size(); step++) {
             lastTargetIndex = (lastTargetIndex + 1) % gateways.size();
             if (!getHost(lastTargetIndex).equals(getHost(presentIndex))) {
@@ -118,7 +141,7 @@ final class GatewayBalancer {
             if (nowMs >= nextConfirmationMs) {
                 startComparison(lastTargetIndex, /* isReturn= */ false);
             }
-        } else if (presentIndex != preferredIndex && nowMs >= nextReturnMs) {
+        } else if (presentIndex != preferredIndex && nowMs >= Math.max(nextReturnMs, overloadEndMs)) {
             nextReturnMs = nowMs + returnDelayMs;
             startComparison(preferredIndex, /* isReturn= */ true);
         }
@@ -148,7 +171,6 @@ final class GatewayBalancer {
             if (++slowVerdictCount == CONFIRMATION_COUNT) {
                 slowVerdictCount = 0;
                 holdEndMs = context.getNowMs() + HOLD_AFTER_MOVE_MS;
-                nextProbeMs = holdEndMs;
                 return running.targetIndex;
             }
         } else if (present.isAnswered() && target.isAnswered()) {

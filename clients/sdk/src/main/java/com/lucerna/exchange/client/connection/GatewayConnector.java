@@ -39,6 +39,7 @@ public final class GatewayConnector implements LinkListener {
     private static final int MIN_BACKOFF_MS = 20;
     private static final int MAX_BACKOFF_MS = 500;
     private static final int MIN_SEARCH_INTERVAL_MS = 250;
+    private static final int MIN_FEED_SEARCH_INTERVAL_MS = 2_000;
     private static final int MAX_SEARCH_INTERVAL_MS = 16_000;
 
     /** A TLS handshake may queue behind thousands of others, so it gets longer than a reply does. */
@@ -52,6 +53,17 @@ public final class GatewayConnector implements LinkListener {
     private static final long TAKEOVER_MARGIN = 1_000_000;
 
     private static final long NOT_ABSENT = Long.MAX_VALUE;
+
+    /** Why a connected session tries one other gateway. */
+    private enum SearchCause {
+        NONE,
+        /** The gateway has reported that it reaches no leader. */
+        NO_LEADER,
+        /** A heartbeat has had no answer. */
+        SILENCE,
+        /** The gateway reaches the leader, and has reported a stalled feed. */
+        FEED_STALL
+    }
 
     /** The session that a connector serves. */
     public interface Session {
@@ -79,6 +91,11 @@ public final class GatewayConnector implements LinkListener {
     private final GatewayBalancer balancer;
     private final GatewayMonitor monitor;
     private final ParallelAttempts parallelAttempts;
+    private final Backoff searchBackoff;
+
+    /** A login does not reset it, because the next gateway's feeds may stall for the same reason. */
+    private final Backoff feedSearchBackoff;
+
     private final SlownessDetector slownessDetector = new SlownessDetector();
 
     private @Nullable Link candidate;
@@ -108,10 +125,8 @@ public final class GatewayConnector implements LinkListener {
     /** Whether the gateway's last answer said that it reaches no leader. */
     private boolean isGatewayCutOff;
 
-    private boolean isSearching;
+    private SearchCause searchCause = SearchCause.NONE;
     private int searchCount;
-    private int searchIntervalMs = MIN_SEARCH_INTERVAL_MS;
-    private long nextSearchMs = Long.MIN_VALUE;
     private int establishedIndex;
     private InetSocketAddress establishedAddress;
 
@@ -125,6 +140,13 @@ public final class GatewayConnector implements LinkListener {
         orderIndex = gatewayOrder.size() - 1;
         establishedAddress = getAddress(establishedIndex);
         monitor = new GatewayMonitor(context);
+        // With cancel-on-disconnect it stays below the default grace period, which a failed login starts if it has
+        // executed.
+        searchBackoff = new Backoff(
+                context,
+                MIN_SEARCH_INTERVAL_MS,
+                options.cancelOnDisconnect() ? MIN_SEARCH_INTERVAL_MS : MAX_SEARCH_INTERVAL_MS);
+        feedSearchBackoff = new Backoff(context, MIN_FEED_SEARCH_INTERVAL_MS, MAX_SEARCH_INTERVAL_MS);
         parallelAttempts = new ParallelAttempts(gatewayOrder.size());
         balancer = new GatewayBalancer(
                 context,
@@ -165,7 +187,7 @@ public final class GatewayConnector implements LinkListener {
      * ever more sessions on the gateways that restart last.
      */
     public void handleDraining() {
-        isSearching = false;
+        searchCause = SearchCause.NONE;
         if (orderIndex == preferredIndex) {
             startConnecting();
         } else {
@@ -175,32 +197,43 @@ public final class GatewayConnector implements LinkListener {
 
     /**
      * Tries one other gateway, because this one reaches no leader. If the majority is lost every gateway refuses the login,
-     * so the session stays, and the interval between its attempts doubles. With cancel-on-disconnect it stays below the default
-     * grace period, which a failed login starts if it has executed.
+     * so the session stays, and the interval between its attempts doubles.
      */
     public void handleCutOff() {
         isGatewayCutOff = true;
-        if (isConnecting || established == null || gatewayOrder.size() == 1 || context.getNowMs() < nextSearchMs) {
+        if (searchCause != SearchCause.NONE) {
+            searchCause = SearchCause.NO_LEADER;
+        }
+        startSearch(SearchCause.NO_LEADER, searchBackoff);
+    }
+
+    private void startSearch(SearchCause cause, Backoff backoff) {
+        if (isConnecting || established == null || gatewayOrder.size() == 1 || !backoff.isDue()) {
             return;
         }
-        nextSearchMs = context.getNowMs() + context.random.nextInt(searchIntervalMs, 2 * searchIntervalMs);
-        if (!options.cancelOnDisconnect()) {
-            searchIntervalMs = Math.min(2 * searchIntervalMs, MAX_SEARCH_INTERVAL_MS);
-        }
+        backoff.recordUse();
         int targetIndex =
                 (orderIndex + 1 + Math.floorMod(searchCount++, gatewayOrder.size() - 1)) % gatewayOrder.size();
         if (context.unavailableGateways.tryStartSearch(getAddress(targetIndex), context.getNowMs())) {
-            isSearching = true;
+            searchCause = cause;
             moveTo(targetIndex);
         }
     }
 
-    /** A frozen or lost gateway sends no {@code CutOff}, so {@code silenceMs} after a heartbeat can count as one. */
+    /** A frozen or lost gateway sends no {@code CutOff}, so {@code silenceMs} after a heartbeat starts a search too. */
     public void checkSilence(long silenceMs, boolean isAwaitingReply) {
         if (silenceMs >= options.responseTimeoutMs()
                 || (isAwaitingReply && silenceMs >= monitor.getAnswerTimeoutMs() && !balancer.isHolding())) {
-            handleCutOff();
+            startSearch(SearchCause.SILENCE, searchBackoff);
         }
+    }
+
+    /** Stays with the established link. */
+    private void endSearch() {
+        closeCandidate();
+        searchCause = SearchCause.NONE;
+        isConnecting = false;
+        orderIndex = establishedIndex;
     }
 
     private InetSocketAddress getAddress(int gatewayOrderIndex) {
@@ -211,8 +244,7 @@ public final class GatewayConnector implements LinkListener {
     public void handleService() {
         context.unavailableGateways.removeGateway(establishedAddress);
         isGatewayCutOff = false;
-        searchIntervalMs = MIN_SEARCH_INTERVAL_MS;
-        nextSearchMs = Long.MIN_VALUE;
+        searchBackoff.reset();
     }
 
     /** Continues the search for a session that gets no further refusal, because it waits for unknown outcomes. */
@@ -229,11 +261,18 @@ public final class GatewayConnector implements LinkListener {
         }
     }
 
-    /** Takes a periodic sample of the oldest request that awaits its answer. */
+    /** Takes a periodic sample of the oldest request that awaits its answer. Only a slow heartbeat can then blame the gateway. */
     public void sampleRequestAge(long sequence, long ageMs) {
-        if (slownessDetector.addSample(sequence, ageMs, context.getNowMs()) && !isConnecting) {
-            balancer.handleSlowness();
+        if (slownessDetector.addSample(sequence, ageMs, context.getNowMs())
+                && !isConnecting
+                && balancer.handleSlowRequests(ageMs)) {
+            monitor.requestHeartbeat();
         }
+    }
+
+    /** Records a refusal for overload, during which a probe would only add to the load. */
+    public void handleOverload() {
+        balancer.handleOverload();
     }
 
     /** Ends the established link with a {@code Logout}, and also the link of a login in flight, which may take the session. */
@@ -267,7 +306,7 @@ public final class GatewayConnector implements LinkListener {
     @Nullable
     public Link detachLink() {
         isConnecting = false;
-        isSearching = false;
+        searchCause = SearchCause.NONE;
         balancer.cancelComparison();
         closeCandidate();
         Link link = established;
@@ -356,7 +395,7 @@ public final class GatewayConnector implements LinkListener {
                 // next one may not answer within the grace period of cancel-on-disconnect.
                 closeCandidate();
                 isConnecting = false;
-                isSearching = false;
+                searchCause = SearchCause.NONE;
                 orderIndex = establishedIndex - 1;
             }
             replaceLink(describeClosing(buffer, offset));
@@ -400,18 +439,17 @@ public final class GatewayConnector implements LinkListener {
 
     /** A search may follow the loss of a site, which takes the next gateway too. */
     private long getParallelDelayMs() {
-        return options.responseTimeoutMs() / (isSearching ? 8 : 2);
+        return options.responseTimeoutMs()
+                / (searchCause == SearchCause.NO_LEADER || searchCause == SearchCause.SILENCE ? 8 : 2);
     }
 
     private void failAttempt(String reason) {
         boolean mustReturn = isLinkSuperseded;
         closeCandidate();
         InetSocketAddress address = getAddress(orderIndex);
-        if (isSearching && established != null) {
+        if (searchCause != SearchCause.NONE && established != null) {
             context.unavailableGateways.addGateway(address, context.getNowMs());
-            isSearching = false;
-            isConnecting = false;
-            orderIndex = establishedIndex;
+            endSearch();
             return;
         }
 
@@ -464,6 +502,10 @@ public final class GatewayConnector implements LinkListener {
         }
         if (link == established) {
             handleEstablishedFrame(buffer, offset, length);
+            // The gateway has answered before another one could, so it was only slow.
+            if (searchCause == SearchCause.SILENCE && !isLoginSent && established != null) {
+                endSearch();
+            }
         } else if (link == candidate) {
             switch (Messages.getTemplateId(buffer, offset)) {
                 case HelloDecoder.TEMPLATE_ID ->
@@ -483,7 +525,11 @@ public final class GatewayConnector implements LinkListener {
         monitor.recordFrame();
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == CutOffDecoder.TEMPLATE_ID) {
-            handleCutOff();
+            if (Messages.wrapDecoder(new CutOffDecoder(), buffer, offset).isFeedOnly() == Flag.YES) {
+                startSearch(SearchCause.FEED_STALL, feedSearchBackoff);
+            } else {
+                handleCutOff();
+            }
             session.reportCutOff();
             return;
         }
@@ -527,6 +573,10 @@ public final class GatewayConnector implements LinkListener {
         if (session.hasLoggedIn() && hello.historyId() != historyId) {
             isHistoryReplaced = true;
             session.handleFailure(HISTORY_REPLACED);
+            return;
+        }
+        if (searchCause == SearchCause.FEED_STALL && established != null && hello.hasFeedStall() == Flag.YES) {
+            endSearch();
             return;
         }
         historyId = hello.historyId();

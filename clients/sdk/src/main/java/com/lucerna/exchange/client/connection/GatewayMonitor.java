@@ -19,6 +19,7 @@ public final class GatewayMonitor {
     private long loginMs;
     private long lastHeartbeatMs;
     private long lastReceiveMs;
+    private boolean isHeartbeatRequested;
     private boolean isWaiting;
     private long waitStartMs;
     private long roundTripMs;
@@ -51,13 +52,22 @@ public final class GatewayMonitor {
 
     /** Returns when a heartbeat is due, which it is sooner on a connection whose silence must be noticed within seconds. */
     public long getNextHeartbeatMs(boolean isWatched) {
-        long latestMs = lastHeartbeatMs + MAX_INTERVAL_MS;
+        long latestMs = lastHeartbeatMs + (isHeartbeatRequested ? 0 : MAX_INTERVAL_MS);
         return isWatched && !isWaiting ? Math.min(latestMs, lastReceiveMs + WATCHED_SILENCE_MS) : latestMs;
     }
 
     /** Returns whether no frame has followed the last heartbeat. */
     public boolean isWaiting() {
         return isWaiting;
+    }
+
+    void requestHeartbeat() {
+        isHeartbeatRequested = true;
+    }
+
+    /** Returns the round trip of this connection's last heartbeat, or 0. */
+    public long getRoundTripMs() {
+        return roundTripMs;
     }
 
     /** Returns whether a heartbeat is due for a reply that is owed since {@code owedSinceMs}. The intervals double. */
@@ -69,6 +79,7 @@ public final class GatewayMonitor {
     /** {@code clockMs} is the time at which the heartbeat leaves, which a pause can put long after the start of the duty cycle. */
     public void sendHeartbeat(Link link, long clockMs) {
         lastHeartbeatMs = context.getNowMs();
+        isHeartbeatRequested = false;
         if (!isWaiting) {
             isWaiting = true;
             waitStartMs = clockMs;

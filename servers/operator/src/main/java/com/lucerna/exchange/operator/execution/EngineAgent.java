@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** The matching thread: executes the pipeline's slots, and between them the feed agent's queries. */
 public final class EngineAgent implements Agent {
     private static final int MAX_SLOTS_PER_FEED_QUERY = 16;
+    private static final long MAX_NS_PER_FEED_QUERY = 1_000_000;
+
+    /** Further feed queries get this fraction of the time that the duty cycle has taken. */
+    private static final int FEED_QUERY_TIME_DIVISOR = 16;
 
     /** A shorter run of batches executes one at a time, so that each result leaves at once. */
     private static final int MIN_RUN_BYTES = 32 << 10;
@@ -77,12 +81,16 @@ public final class EngineAgent implements Agent {
     @Override
     public int doWork() {
         int workCount = 0;
+        long startNs = clock.nanoTime();
         for (Slot slot; workCount < MAX_SLOTS_PER_FEED_QUERY && (slot = pipeline.peekUnexecuted()) != null; ) {
             int slotCount = executeSlots(slot);
             executedIndex = getWaitingSlot(slotCount - 1).index;
             pipeline.markExecuted(slotCount);
             wakeConsensus.run();
             workCount += slotCount;
+            if (clock.nanoTime() - startNs >= MAX_NS_PER_FEED_QUERY) {
+                break;
+            }
         }
         areGaugesStale |= workCount > 0;
         if (areGaugesStale) {
@@ -91,7 +99,7 @@ public final class EngineAgent implements Agent {
         if (workCount == 0 && machine != null) {
             workCount = hints.readHint(machine.getEngine(), executedIndex);
         }
-        return workCount + answerFeedQuery();
+        return workCount + answerFeedQueries(startNs);
     }
 
     /** Prepares memory for the matching thread. Another thread calls it; see {@link Engine#maintainMemory()}. */
@@ -225,6 +233,20 @@ public final class EngineAgent implements Agent {
         }
         Slot slot = getWaitingSlot(entrySlotDistances.getInt(entryDistance));
         return upcomingEntry.wrap(slot.getInput(), 0, slot.inputLength);
+    }
+
+    /** One query in a duty cycle would starve reads and conflated depth while the engine is saturated. */
+    private int answerFeedQueries(long cycleStartNs) {
+        if (answerFeedQuery() == 0) {
+            return 0;
+        }
+        long nowNs = clock.nanoTime();
+        long endNs = nowNs + (nowNs - cycleStartNs) / FEED_QUERY_TIME_DIVISOR;
+        int queryCount = 1;
+        while (clock.nanoTime() - endNs < 0 && answerFeedQuery() > 0) {
+            queryCount++;
+        }
+        return queryCount;
     }
 
     private int answerFeedQuery() {

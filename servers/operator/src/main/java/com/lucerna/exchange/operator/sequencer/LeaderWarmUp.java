@@ -36,7 +36,7 @@ public final class LeaderWarmUp {
         var validator = new InputValidator();
         var queue = new InputQueue(/* maxBatchBytes= */ Integer.MAX_VALUE);
         var router = new OutputRouter(
-                new ShardTable(List.of(0), /* leaseDurationMs= */ 0), new Watermark(/* generation= */ 0));
+                new ShardTable(List.of(0), /* leaseDurationMs= */ 0), new Watermark(/* generation= */ 0), () -> 0);
         for (int count = 0; count < LIST_COUNT; count++) {
             validator.checkInputs(/* shardId= */ 0, inputs.getBuffer(), 0, inputs.getLength());
             queue.addInputs(inputs.getBuffer(), 0, inputs.getLength());

@@ -31,6 +31,7 @@ public final class LogAppender {
     /** The index, the length and the append time of each of the appended entries that are not yet done. */
     private final LongArrayQueue outstanding = new LongArrayQueue();
 
+    private final ExecutionWait executionWait = new ExecutionWait();
     private final Histogram entryBytes;
     private final Histogram verificationNs;
     private long cycleTimeNs;
@@ -72,9 +73,15 @@ public final class LogAppender {
                 termTag = projectedState.getTermHistory().getNextTermTag();
                 rulesRaiseIndex = 0;
                 outstanding.clear();
+                executionWait.reset();
                 outstandingBytes = 0;
                 lastDoneAppendNs = nowNs - 1;
             }
+        }
+        if (!outstanding.isEmpty()) {
+            long executableIndex = Math.max(raft.getCommitIndex(), progress.getSubmittedIndex());
+            executionWait.recordProgress(
+                    Math.min(executableIndex, lastAppendedIndex), progress.getHashedIndex(), nowNs);
         }
         // An importing leader must not wait for verification: followers that start from later snapshots report nothing.
         long doneIndex = controlEntries.isActivated() ? progress.getVerifiedIndex() : progress.getHashedIndex();
@@ -167,6 +174,11 @@ public final class LogAppender {
 
     public long getOutstandingBytes() {
         return outstandingBytes;
+    }
+
+    /** See {@link ExecutionWait}. */
+    long getExecutionWaitNs() {
+        return executionWait.getWaitNs();
     }
 
     /** Returns how long ago the last entry that is done was appended, or this operator became ready. */

@@ -336,7 +336,7 @@ public final class OrderPort extends FrameListener {
     }
 
     OutputRouter createRouter(Watermark watermark) {
-        return new OutputRouter(shards, watermark);
+        return new OutputRouter(shards, watermark, sequencer::getExecutionWaitUs);
     }
 
     @Override

@@ -213,6 +213,13 @@ public final class Sequencer {
         return isAccepting && appender.getStallNs(nowNs) > MAX_VERIFICATION_WAIT_NS;
     }
 
+    /** Leaves out the batches that pending work keeps in flight by itself, because refusing requests would not shorten their time. */
+    int getExecutionWaitUs() {
+        EngineStatus engineStatus = hasher.getEngineStatus();
+        long sliceNs = engineStatus.hasPendingWork() ? BatchWindow.MIN_BATCH_COUNT * engineStatus.getExecutionNs() : 0;
+        return Math.clamp(TimeUnit.NANOSECONDS.toMicros(appender.getExecutionWaitNs() - sliceNs), 0, Integer.MAX_VALUE);
+    }
+
     long getVerifiedAgeNs(long nowNs) {
         return appender.getDoneAgeNs(nowNs);
     }

@@ -17,6 +17,7 @@ import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 
 final class FeedQueryTest {
+    private long nowNs;
     private final Pipeline pipeline = new Pipeline(16);
     private final FeedQueries queries = new FeedQueries(16);
     private final EngineAgent agent = new EngineAgent(pipeline, queries, () -> 0, () -> {}, new Metrics());
@@ -36,6 +37,22 @@ final class FeedQueryTest {
         }
     }
 
+    @Test
+    void queriesGetASixteenthOfABusyDutyCycle() {
+        var busyAgent = new EngineAgent(pipeline, queries, () -> nowNs++, () -> nowNs += 96, new Metrics());
+        loadEngine();
+        for (int count = 0; count < 10; count++) {
+            submitQuery(0);
+        }
+        try {
+            // The slot takes about 100 ns, and each reading of the clock 1 ns.
+            assertThat(busyAgent.doWork()).as("one slot and the queries").isEqualTo(1 + 6);
+            assertThat(busyAgent.doWork()).isEqualTo(1);
+        } finally {
+            busyAgent.onClose();
+        }
+    }
+
     /** Loads a genesis engine that reports {@link #hasVoidedOrders} for every query. */
     private void loadEngine() {
         Engine delegate = Engines.createEngine(
@@ -51,13 +68,17 @@ final class FeedQueryTest {
         pipeline.markSubmitted(slot);
     }
 
-    private int getReplyLength(int accountId) {
+    private void submitQuery(int accountId) {
         FeedQueries.Query query = requireNonNull(queries.claimQuery());
         query.accountId = accountId;
         query.length =
                 MessageWriter.getMessageLength(MessageWriter.beginMessage(new DepthQueryEncoder(), query.bytes, 0)
                         .marketId(1));
         queries.submitQuery(query);
+    }
+
+    private int getReplyLength(int accountId) {
+        submitQuery(accountId);
         agent.doWork();
         int replyLength = requireNonNull(queries.peekAnswered()).length;
         queries.removeAnswered();

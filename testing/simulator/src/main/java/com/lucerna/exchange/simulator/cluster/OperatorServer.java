@@ -24,6 +24,7 @@ import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.engine.FailingEngine;
 import com.lucerna.exchange.simulator.engine.RepeatingEngine;
+import com.lucerna.exchange.simulator.engine.SlowEngine;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.runtime.SimulatedDisk;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
@@ -39,6 +40,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** A production operator with its log disk and its snapshot disk. */
@@ -63,6 +65,9 @@ public final class OperatorServer extends Server {
 
     private boolean isRegistryCut;
     private boolean isEngineStalled;
+    private long commandCostNs;
+    private long unpaidCostNs;
+    private long engineFreeNs;
     private long durableIndex;
     private long checkedCommitIndex;
     private long maxLogFreeBytes = Long.MAX_VALUE;
@@ -104,6 +109,8 @@ public final class OperatorServer extends Server {
         disks.forEach(SimulatedDisk::clearReportedError);
         var metrics = new Metrics();
         Runnable wake = process::wake;
+        NanoClock processClock = process.getNanoClock();
+        unpaidCostNs = 0;
         SegmentedLog newLog = SegmentedLog.open(
                 disks.getFirst(),
                 OperatorLog.fitLargestEntry(logSettings),
@@ -123,7 +130,7 @@ public final class OperatorServer extends Server {
                 new AgentRuntime(
                         _ -> process.createNetwork(identity),
                         _ -> wake,
-                        process.getNanoClock(),
+                        () -> processClock.nanoTime() + unpaidCostNs,
                         host.getEpochClock(),
                         scheduler.getRandom().split(),
                         metrics),
@@ -149,7 +156,7 @@ public final class OperatorServer extends Server {
             switch (role) {
                 case SNAPSHOT -> process.addBlockingAgent(agent, () -> drawSyncNs(extraSnapshotSyncNs));
                 case REGISTRY -> process.addBlockingAgent(agent, this::drawRegistryCallNs);
-                case ENGINE -> process.addBlockingAgent(agent, () -> isEngineStalled ? TimeUnit.HOURS.toNanos(1) : 0);
+                case ENGINE -> process.addBlockingAgent(agent, this::takeEngineDelayNs);
                 case MEMORY -> {}
                 default -> process.addAgent(agent);
             }
@@ -162,6 +169,19 @@ public final class OperatorServer extends Server {
         return 1 + scheduler.getRandom().nextLong(2 * (environment.shape().syncNs() + extraSyncNs));
     }
 
+    /** The engine's thread sees the cost of a duty cycle on its clock at once, and waits for it afterwards. */
+    private long takeEngineDelayNs() {
+        // An idle process runs only once a millisecond, and that lateness must not reduce the capacity.
+        engineFreeNs = Math.max(engineFreeNs, scheduler.getNowNs() - Scheduler.NANOS_PER_MILLI) + unpaidCostNs;
+        unpaidCostNs = 0;
+        return isEngineStalled ? TimeUnit.HOURS.toNanos(1) : Math.max(0, engineFreeNs - scheduler.getNowNs());
+    }
+
+    /** Sets the time that the engine takes for a command, which is 0 at first. A login or a query takes several times as long. */
+    public void setCommandCostNs(long costNs) {
+        commandCostNs = costNs;
+    }
+
     /** Stops the engine's thread alone, until the returned action runs. */
     public Runnable stallEngine() {
         isEngineStalled = true;
@@ -170,6 +190,11 @@ public final class OperatorServer extends Server {
             isEngineStalled = false;
             endStall.run();
         };
+    }
+
+    /** Holds all that the feed port sends, until the returned action runs. */
+    public Runnable stallFeedLinks() {
+        return environment.fabric().stallPort(host, spec.getOwnConfig().feedPort());
     }
 
     public Runnable cutRegistryLink() {
@@ -187,7 +212,9 @@ public final class OperatorServer extends Server {
                 : productionEngine;
         var checked = new CheckedEngine(
                 new FailingEngine(
-                        inner, position -> isFailingPosition.test(position), position -> position == fatalPosition),
+                        new SlowEngine(inner, commandCount -> unpaidCostNs += commandCount * commandCostNs),
+                        position -> isFailingPosition.test(position),
+                        position -> position == fatalPosition),
                 environment.executions(),
                 hasTwinEngine);
         engine = new DivergentEngine(checked);

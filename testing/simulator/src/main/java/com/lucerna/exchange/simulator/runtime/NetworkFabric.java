@@ -34,6 +34,7 @@ public final class NetworkFabric {
     private final Map<Route, Integer> blockCounts = new HashMap<>();
     private final Map<Route, Long> extraDelaysNs = new HashMap<>();
     private final Set<Port> closedPorts = new HashSet<>();
+    private final Set<Port> stalledPorts = new HashSet<>();
     private final List<FrameObserver> observers = new ArrayList<>();
     private long latencyNs = 50_000;
 
@@ -83,6 +84,17 @@ public final class NetworkFabric {
         var port = new Port(host, portNumber);
         closedPorts.add(port);
         return () -> closedPorts.remove(port);
+    }
+
+    /** Holds what the connections accepted at one port send, until the returned action runs. */
+    public Runnable stallPort(Host host, int portNumber) {
+        var port = new Port(host, portNumber);
+        stalledPorts.add(port);
+        return () -> stalledPorts.remove(port);
+    }
+
+    boolean isPortStalled(Host host, int portNumber) {
+        return !stalledPorts.isEmpty() && stalledPorts.contains(new Port(host, portNumber));
     }
 
     /** Adds {@code delayMs} to each segment between the two hosts, in both directions, for the rest of the run. */

@@ -54,6 +54,9 @@ final class SimulatedLink implements Link {
     private long sentBytes;
     private long stallEndMs;
 
+    /** The port that accepted this end, or 0. */
+    private int listeningPort;
+
     SimulatedLink(SimulatedNetwork network, LinkListener listener, int maxSendBytes) {
         this.network = network;
         this.fabric = network.fabric;
@@ -89,7 +92,10 @@ final class SimulatedLink implements Link {
                     "address=" + address + " was resolved on an agent's thread, which a slow resolver blocks");
         }
         long deadlineMs = scheduler.getNowMs() + kind.getHandshakeTimeoutMs();
-        long handshakeNs = 4 * (fabric.drawArrivalNs() - scheduler.getNowNs());
+        // A congested link to a gateway delays the two round trips of a handshake too.
+        long extraDelayNs =
+                kind == LinkKind.CLIENT ? fabric.getExtraDelayNs(getLocalHost(), fabric.findHost(address)) : 0;
+        long handshakeNs = 4 * (fabric.drawArrivalNs() - scheduler.getNowNs() + extraDelayNs);
         scheduler.scheduleAtNs(scheduler.getNowNs() + handshakeNs, () -> tryConnect(address, kind, deadlineMs));
     }
 
@@ -106,6 +112,7 @@ final class SimulatedLink implements Link {
             }
             if (!server.network().isPaused()) {
                 SimulatedLink accepted = server.network().createLink(server.handler(), kind.getMaxFrameBytesToClient());
+                accepted.listeningPort = address.getPort();
                 accepted.establish(this, kind == LinkKind.CLIENT ? PeerIdentity.ANONYMOUS : network.identity);
                 establish(accepted, server.network().identity);
                 return;
@@ -205,6 +212,7 @@ final class SimulatedLink implements Link {
         boolean isResetBlocked = target.isClosed && !fabric.isReachable(target.getLocalHost(), getLocalHost());
         if (!fabric.isReachable(getLocalHost(), target.getLocalHost())
                 || isResetBlocked
+                || fabric.isPortStalled(getLocalHost(), listeningPort)
                 || scheduler.getNowMs() < stallEndMs) {
             if (scheduler.getNowMs() - segment.sentMs() > USER_TIMEOUT_MS) {
                 fail("the connection timed out");

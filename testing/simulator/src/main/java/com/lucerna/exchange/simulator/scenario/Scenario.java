@@ -19,7 +19,9 @@ public enum Scenario {
     /** Three sites with delays between them. One at a time is lost silently, and survivors restart meanwhile. */
     SITE_LOSS,
     /** Overlapping faults in three sites, while price gaps liquidate isolated positions and fire stops and quote protection. */
-    VOLATILE_MARKET;
+    VOLATILE_MARKET,
+    /** Three times the load that the engines execute, with limits on the accepted rate and on logins. */
+    OVERLOAD;
 
     private static final int LOST_DISK_COUNT = 3;
     private static final long MIXED_DURATION_MS = 5_000;
@@ -36,7 +38,7 @@ public enum Scenario {
     /** An upgrade starts from a release's rules, and any other run with those of a new exchange. */
     int getFirstRulesVersion() {
         return switch (this) {
-            case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK, SITE_LOSS, VOLATILE_MARKET -> RulesVersion.CURRENT;
+            case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK, SITE_LOSS, VOLATILE_MARKET, OVERLOAD -> RulesVersion.CURRENT;
             case UPGRADE, UPGRADE_WITH_LOST_DISK -> RulesVersion.V2;
             case UPGRADE_WITH_MIXED_FAULTS -> RulesVersion.V3;
         };
@@ -57,6 +59,7 @@ public enum Scenario {
             }
             case UPGRADE_WITH_LOST_DISK -> Upgrades.runWithLostDisk(simulation);
             case SITE_LOSS -> new Sites(simulation).runSiteLosses();
+            case OVERLOAD -> new Overload(simulation).runRandomOverload();
             case VOLATILE_MARKET -> {
                 simulation.workload.addVolatileMarket();
                 new Sites(simulation).delayRoutes();

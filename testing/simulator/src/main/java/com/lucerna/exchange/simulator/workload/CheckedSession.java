@@ -54,7 +54,7 @@ final class CheckedSession implements SessionListener {
     private final Scheduler scheduler;
     private final Checks checks;
     private final int accountId;
-    private final SessionListener streamListener;
+    private final SessionListener listener;
     private final TreeMap<Long, Request> requests = new TreeMap<>();
     private final Map<Long, Read> reads = new HashMap<>();
     private final ArrayDeque<Read> refusedReads = new ArrayDeque<>();
@@ -68,11 +68,11 @@ final class CheckedSession implements SessionListener {
             SessionGroup group,
             SessionOptions options,
             int accountId,
-            SessionListener streamListener) {
+            SessionListener listener) {
         this.scheduler = scheduler;
         this.checks = checks;
         this.accountId = accountId;
-        this.streamListener = streamListener;
+        this.listener = listener;
         checker = checks.history.createSessionChecker(accountId);
         session = group.createSession(options, this);
     }
@@ -170,6 +170,7 @@ final class CheckedSession implements SessionListener {
         if (requests.remove(sequence) == null) {
             report(Promise.P10, "sequence=" + sequence + " got refusal=" + refusal + " after its final outcome");
         }
+        listener.onRefused(sequence, refusal, retryAfterMs);
     }
 
     @Override
@@ -198,12 +199,13 @@ final class CheckedSession implements SessionListener {
     @Override
     public void onLogin(LoginReplyDecoder reply) {
         scheduler.writeTrace("accountId=" + accountId + " logged in at gateway=" + session.getGatewayIndex());
+        listener.onLogin(reply);
     }
 
     @Override
     public void onDisconnect(String reason) {
         scheduler.writeTrace("accountId=" + accountId + " disconnected: " + reason);
-        streamListener.onDisconnect(reason);
+        listener.onDisconnect(reason);
     }
 
     @Override
@@ -216,7 +218,7 @@ final class CheckedSession implements SessionListener {
         if (buffer.getLong(offset + length - Long.BYTES) == Checks.DIVERGENT_VALUE) {
             report(Promise.P3, "got an event that only one operator computed: templateId=" + templateId);
         }
-        streamListener.onEvent(feed, templateId, buffer, offset, length);
+        listener.onEvent(feed, templateId, buffer, offset, length);
     }
 
     @Override
@@ -224,7 +226,7 @@ final class CheckedSession implements SessionListener {
         if (!isMarked) {
             report(Promise.P3, "unmarked gap in feed=" + feed + " marketId=" + marketId);
         }
-        streamListener.onStreamGap(feed, marketId, isMarked);
+        listener.onStreamGap(feed, marketId, isMarked);
     }
 
     void report(Promise promise, String description) {

@@ -58,6 +58,7 @@ public final class Workload {
     private static final int DEPTH_LEVEL_COUNT = 100;
     private static final int MAX_PENDING_REQUESTS = 400;
     private static final int MAX_PENDING_RESTING_ORDERS = 50;
+    private static final int OPEN_LOOP_RATE_LIMIT = 100_000;
     private static final long STEP_TIMEOUT_MS = 20_000;
     private static final long RETRY_INTERVAL_MS = 20;
 
@@ -77,6 +78,9 @@ public final class Workload {
     private final CheckedSession oracle;
     private final List<Trader> traders = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
+    private final List<CheckedSession> openLoopSessions = new ArrayList<>();
+    private final List<SessionGroup> groups;
+    private final ExchangeIdentity identity;
     private final Treasury treasury;
     private final long maxIntervalMs;
     private long answerLimitMs = DEFAULT_ANSWER_LIMIT_MS;
@@ -90,8 +94,8 @@ public final class Workload {
         random = scheduler.getRandom().split();
         maxIntervalMs = environment.shape().maxSendIntervalMs();
         NetworkFabric fabric = environment.fabric();
-        ExchangeIdentity identity = environment.identity();
-        List<SessionGroup> groups = List.of(startClientProcess(fabric), startClientProcess(fabric));
+        identity = environment.identity();
+        groups = List.of(startClientProcess(fabric), startClientProcess(fabric));
         signer = new AdminSigner(
                 identity.getConfig().exchangeId(),
                 message -> identity.getAdministratorKey().signMessage(message).toBytes());
@@ -138,7 +142,11 @@ public final class Workload {
     }
 
     private Stream<CheckedSession> listSessions() {
-        return Stream.concat(Stream.of(administrator, oracle), traders.stream().map(trader -> trader.client));
+        return Stream.of(
+                        Stream.of(administrator, oracle),
+                        traders.stream().map(trader -> trader.client),
+                        openLoopSessions.stream())
+                .flatMap(sessions -> sessions);
     }
 
     private void repeatAction(LongSupplier intervalMs, Runnable action) {
@@ -246,6 +254,31 @@ public final class Workload {
     public void allowPriceGaps() {
         var commands = new AdminCommands().setMaxIndexMove(0, 1_000_000);
         submitUntilAcknowledged(administrator, () -> new Commands().administer(commands, signer, 2));
+    }
+
+    /** Creates further accounts and logs them in. They send nothing yet. */
+    public OpenLoopClients addOpenLoopClients() {
+        var accounts = new AdminCommands();
+        for (int index = 0; index < OpenLoopClients.ACCOUNT_COUNT; index++) {
+            int accountId = OpenLoopClients.FIRST_ACCOUNT_ID + index;
+            accounts.setAccount(accountId, 0, OPEN_LOOP_RATE_LIMIT)
+                    .issueKey(accountId, accountId, EnumSet.of(Scope.READ, Scope.TRADE));
+        }
+        long adminSequence = readStatistics().computeNextAdminSequence();
+        submitUntilAcknowledged(administrator, () -> new Commands().administer(accounts, signer, adminSequence));
+        var clients = new OpenLoopClients(
+                scheduler,
+                (accountId, listener) -> new CheckedSession(
+                        scheduler,
+                        checks,
+                        groups.get(accountId / 2 % groups.size()),
+                        createOptions(identity, accountId),
+                        accountId,
+                        listener));
+        openLoopSessions.addAll(clients.listSessions());
+        openLoopSessions.forEach(client -> client.session.connect());
+        waitUntil("all logins", () -> listSessions().allMatch(client -> client.session.hasLoggedIn()));
+        return clients;
     }
 
     /** Returns the exchange's count at the final check. */

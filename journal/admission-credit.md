@@ -1,0 +1,50 @@
+# Credit in the engine's time
+
+## The problem
+[The previous rules](overload.md) limited the queue to 16,384 requests, as "10 ms of the engine's time". That holds only at 0.6 µs a request. Leveraged traffic costs 1.3 to 4.5 µs, cancels had no limit, logins and reads
+were not counted, and a falling result rate switched the rule off. What remained was the limit of 500 ms on the oldest request, which admits everything and then nothing. On separate machines a request waited 1.2 s
+at the leader. With a slowed engine on one machine, p99 was 1.8 s, and the accepted rate swung between 5,000 and 10,500 a second.
+
+## The design
+The leader measures how long an executable entry waits for its engine and the hash, and sends that with each frame of outputs. A shard subtracts it from the latency that it sees. The rest is transit, which
+refusals cannot shorten. Its credit is its result rate times the transit plus a target backlog. Nothing in it is a count or a size, so it follows whatever a request costs.
+
+| Class | Backlog that it may fill |
+| --- | --- |
+| New orders of an owner that has all unanswered requests | 10 ms |
+| New orders of an owner that has none | 20 ms, with a logarithmic scale between |
+| Cancels and reduce-only orders | Unlimited, until they keep the queue from shrinking for 500 ms. Then 30 to 40 ms |
+| Prices and administration | Unlimited |
+| Logins; reads at the leader | One for 64 and for 32 requests of the credit. A profile put a login at about 8 orders |
+
+All shards see the same backlog, so the order of the classes holds across gateways without any coordination.
+
+## Options
+| Option | Verdict |
+| --- | --- |
+| A queue in the gateway, released by credit and shed from its head | Not built. A session's requests execute in order, so a cancel could not overtake its own orders, and each shed request would rewrite the numbering of the next. With a backlog of 20 ms there is little to reorder. Its one gain is the start of an overload, below |
+| A rate for each shard, computed by the leader | Needs each shard's demand, and bounds nothing between two updates. A window stops by itself when results stop |
+| A probability of admission that falls with the backlog | On paper it oscillates once the overload factor times the feedback delay exceeds the width of the band, as between sites |
+| The latency alone, without a report | It cannot tell a backlog from a slow disk. It remains as the fallback for a saturated link or disk and for a leader of 2dc7f208: 8 intervals of growth in place of 3, and 50 ms more |
+| The wait from commit to verification | It includes the sync of the logged hash, so a slow disk would pass for a backlog |
+
+## Wrong guesses
+- **Transit as the mean latency minus the lowest wait.** That lets the credit cover an engine that loses its CPU at times, but a growing backlog then counted as transit too: 40 ms of it, which took 600 ms to decay. The difference now counts only while the lowest wait is under 20 ms.
+- **The same growth detector for cancels.** It refused cancels that fitted in 20 of 80 simulator seeds, because other shards were still admitting orders. The rule of 500 ms without shrinking failed in 7, and in none of 120 once the simulated engine published its results entry by entry.
+- **An equal share from the cluster's rate.** That figure comes with the feeds. While they stalled it stayed at three times the capacity, and p99 reached 200 ms. It is now capped at twice the shard's own rate.
+- **Reads beyond the leader's share go to a follower.** A saturated follower answered one query for 16 entries, so their p99 was 4.8 s, and conflated depth had fallen from 8,000 to 300 updates a second on the release too. Queries now get a sixteenth of a busy engine's time.
+
+## The simulator
+At 4,000 requests a second of capacity and 12,000 offered, of which 2,400 are cancels:
+
+| Figure, from the second second on | Before, six seeds | Now, 120 seeds |
+| --- | --- | --- |
+| Accepted in the worst second | 0 to 3,300 | Above 3,400; about 3,980 in the traced seeds |
+| p99 without delayed links | 0.9 to 1.9 s | Within 50 ms of normal from the third second |
+| Cancels refused | Up to 770 a second | None |
+
+The first column had an engine that published 16 entries together, which exaggerates its swings.
+
+## Where the time goes now
+The limit starts after three intervals of growth, so that a stall refuses nothing. By then the backlog is 150 to 350 ms, and the first second of an overload has such a p99. Only a queue in the gateway could refuse those requests after the fact.
+A slowdown of the engine that lasts about 100 ms and queues more than 50 ms now causes refusals; before, it had 500 ms.
