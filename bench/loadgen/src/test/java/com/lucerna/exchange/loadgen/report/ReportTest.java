@@ -93,7 +93,7 @@ final class ReportTest {
         var recorder = new LoadRecorder(context.getWorkload());
         for (int second = 0; second < 11; second++) {
             int phaseIndex = context.getWorkload().findPhaseIndex(second);
-            long timeNs = second * 1_000 * MILLISECOND_NS;
+            long timeNs = second * 1_000L * MILLISECOND_NS;
             recorder.recordOffered(phaseIndex, timeNs, second < 4 ? 10 : 300);
             for (int count = second < 4 ? 10 : second == 10 ? 60 : 100; count > 0; count--) {
                 recorder.recordAcknowledgment(phaseIndex, timeNs, ResultCode.OK);
