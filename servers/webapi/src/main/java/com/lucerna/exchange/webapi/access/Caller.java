@@ -69,7 +69,7 @@ public final class Caller {
             AnonymousCallLimiter newConnections,
             AnonymousCallLimiter signatureChecks,
             KeyOwners keyOwners,
-            InputBudget inputBeforeLogin) {}
+            ByteRateLimiter inputBeforeLogin) {}
 
     public Caller(Policy policy, Channel channel, Object source) {
         this.policy = policy;
@@ -182,7 +182,7 @@ public final class Caller {
     }
 
     /** Charges later bytes to {@code inputBudget} while {@code isOpen} holds. Call it only for a signed call, on any thread. */
-    public synchronized void attachInputBudget(InputBudget inputBudget, BooleanSupplier isOpen) {
+    public synchronized void attachInputBudget(ByteRateLimiter inputBudget, BooleanSupplier isOpen) {
         if (hasOwnerBudget) {
             // A proxy's connection serves many owners.
             input.switchBudget(inputBudget);

@@ -30,7 +30,7 @@ public final class InputGate extends ChannelDuplexHandler {
     private final Channel channel;
     private final Runnable beforeCharge;
     private int pauseCount;
-    private @Nullable InputBudget budget;
+    private @Nullable ByteRateLimiter budget;
     private @Nullable Future<?> pacingTimer;
 
     /** @param beforeCharge runs before each read is charged, and may change the budget */
@@ -52,17 +52,17 @@ public final class InputGate extends ChannelDuplexHandler {
     }
 
     /** Also ends a pause that the previous budget caused. */
-    synchronized void setBudget(InputBudget newBudget) {
+    synchronized void setBudget(ByteRateLimiter newBudget) {
         budget = newBudget;
         endPacing();
     }
 
     /** Charges later bytes to {@code newBudget}, or to none. A pause continues, or alternating keys would escape it. */
-    synchronized void switchBudget(@Nullable InputBudget newBudget) {
+    synchronized void switchBudget(@Nullable ByteRateLimiter newBudget) {
         budget = newBudget;
     }
 
-    synchronized void setBudgetIfAbsent(InputBudget newBudget) {
+    synchronized void setBudgetIfAbsent(ByteRateLimiter newBudget) {
         budget = Objects.requireNonNullElse(budget, newBudget);
     }
 

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
-import com.lucerna.exchange.webapi.access.InputBudget;
+import com.lucerna.exchange.webapi.access.ByteRateLimiter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,11 +12,12 @@ final class OwnerBudgets {
     static final int FREE_COPY_COUNT = 2;
 
     final CopyBudget copies = new CopyBudget();
+    final ByteRateLimiter replies = ByteRateLimiter.createForReplies();
 
-    private final InputBudget input = new InputBudget();
+    private final ByteRateLimiter input = ByteRateLimiter.createForInput();
 
     /** For the keys with the {@code manage} scope, so that no other key can delay its own revocation. */
-    private final InputBudget managingInput = new InputBudget();
+    private final ByteRateLimiter managingInput = ByteRateLimiter.createForInput();
 
     /** The number of user data streams of each key that has any, the oldest first, by account id and key id. */
     private final Map<Integer, Map<Integer, Integer>> streamCountsByAccountId = new HashMap<>();
@@ -24,13 +25,14 @@ final class OwnerBudgets {
     /** The groups of keys that use it. Guarded by the {@link OwnerTable}. */
     int userCount;
 
-    InputBudget getInputBudget(byte scopes) {
+    ByteRateLimiter getInputBudget(byte scopes) {
         return ScopesDecoder.manage(scopes) ? managingInput : input;
     }
 
     void setRateLimit(int requestsPerSecond) {
         input.setRateLimit(requestsPerSecond);
         managingInput.setRateLimit(requestsPerSecond);
+        replies.setRateLimit(requestsPerSecond);
     }
 
     synchronized void setStreamCount(int accountId, int keyId, int streamCount) {

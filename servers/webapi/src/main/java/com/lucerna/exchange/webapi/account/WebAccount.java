@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.PublicKeyState;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.webapi.access.ByteRateLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
@@ -13,6 +14,7 @@ import com.lucerna.exchange.webapi.session.CallTimeouts;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -78,16 +80,21 @@ public final class WebAccount {
         listenKeyLease.advanceGeneration(generation);
     }
 
-    /** Sends nothing unless the listen key's last known expiry has passed, or the owner's input has paused. */
+    /** Sends nothing unless the listen key's last known expiry has passed, or the owner has exceeded a limit of bytes. */
     private void refreshState() {
         session.scheduleTask(REFRESH_PERIOD_MS, this::refreshState);
         listenKeyLease.checkStreams();
         FeedGroups.Group group = feed.findGroup();
-        if (group != null && group.budgets.getInputBudget(feed.getScopes()).takePauseFlag()) {
+        if (group != null && takePauseFlags(group.budgets)) {
             // Only the reply to a login has the rate limit, which may have been raised. The present link serves until
             // then.
             session.getSession().connect();
         }
+    }
+
+    private boolean takePauseFlags(OwnerBudgets budgets) {
+        boolean hasPausedInput = budgets.getInputBudget(feed.getScopes()).takePauseFlag();
+        return budgets.replies.takePauseFlag() || hasPausedInput;
     }
 
     CompletableFuture<Integer> waitForLogin() {
@@ -163,6 +170,26 @@ public final class WebAccount {
 
     public long getLogTimeMs() {
         return session.getSession().getLogTimeMs();
+    }
+
+    /** Runs a read and charges the owner for its reply, or refuses it while earlier replies exceed the owner's limit. */
+    public CompletableFuture<byte[]> limitReplyBytes(Supplier<CompletableFuture<byte[]>> read) {
+        FeedGroups.Group group = feed.findGroup();
+        if (group == null) {
+            return read.get();
+        }
+        ByteRateLimiter replies = group.budgets.replies;
+        long pauseNs = replies.chargeBytes(0, TimeUnit.MILLISECONDS.toNanos(clock.time()));
+        if (pauseNs > 0) {
+            throw new ApiException(
+                    ApiException.TOO_MANY_REQUESTS,
+                    "This owner's replies exceed its limit of bytes; name a symbol, or use version 3 of the call or the user data stream.",
+                    (int) Math.ceilDiv(pauseNs, 1_000_000));
+        }
+        return read.get().thenApply(reply -> {
+            var _ = replies.chargeBytes(reply.length, TimeUnit.MILLISECONDS.toNanos(clock.time()));
+            return reply;
+        });
     }
 
     /** Runs a call whose reply may be long, or refuses it if too many of this key's are pending. */

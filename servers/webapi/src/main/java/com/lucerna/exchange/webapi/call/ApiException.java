@@ -81,7 +81,7 @@ public final class ApiException extends RuntimeException {
         this(code, message, 0);
     }
 
-    private ApiException(int code, String message, int retryAfterMs) {
+    public ApiException(int code, String message, int retryAfterMs) {
         super(message, null, false, false);
         this.code = code;
         this.retryAfterMs = retryAfterMs;

@@ -29,16 +29,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The routes that need an API key, for the keys of one thread. Immutable. */
 final class KeyRoutes {
+    /** These resolve an unknown outcome or precede a revocation, so no other key's replies may block them. */
+    private static final Set<String> UNWEIGHTED_ROUTES =
+            Set.of("GET /fapi/v1/order", "GET /fapi/v1/openOrder", "GET /fapi/v1/algoOrder", "GET /lucerna/v1/keys");
+
     /** A signed call that submits commands. */
     private interface CommandEndpoint {
         CompletableFuture<JsonNode> handleCall(WebAccount account, Ticket ticket, Parameters parameters);
@@ -188,16 +194,19 @@ final class KeyRoutes {
     }
 
     private void addSigned(String route, BiFunction<WebAccount, Parameters, CompletableFuture<JsonNode>> endpoint) {
+        boolean isUnweighted = UNWEIGHTED_ROUTES.contains(route);
         routes.put(route, (call, caller) -> {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
             CallSequencer sequencer = caller.getSequencer(key);
             String symbol = call.parameters().getText("symbol", "");
-            Function<WebAccount, CompletableFuture<JsonNode>> reader = account -> {
+            Function<WebAccount, CompletableFuture<byte[]>> reader = account -> {
                 account.attachCaller(caller);
-                return endpoint.apply(account, call.parameters());
+                Supplier<CompletableFuture<byte[]>> read =
+                        () -> endpoint.apply(account, call.parameters()).thenApply(Json::toBytes);
+                return isUnweighted ? read.get() : account.limitReplyBytes(read);
             };
             // A WebSocket's calls have ids and are answered in any order, so its reads delay no command.
-            return callPrivate(sessions -> call.parameters().requestId().isEmpty()
+            return accounts.submitTask(sessions -> call.parameters().requestId().isEmpty()
                     ? sessions.startOrderedRead(key, sequencer, symbol, accounts::executeTask, reader)
                     : sessions.startRead(key, sequencer, symbol, reader));
         });

@@ -5,9 +5,11 @@ import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.access.AnonymousCallLimiter;
+import com.lucerna.exchange.webapi.access.ByteRateLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
-import com.lucerna.exchange.webapi.access.InputBudget;
 import com.lucerna.exchange.webapi.access.KeyOwners;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import org.agrona.concurrent.EpochClock;
 
 /**
@@ -38,7 +40,16 @@ public record WebSettings(
     /** A handshake takes about 0.7 ms. */
     private static final int HANDSHAKES_PER_THREAD_SECOND = 1_000;
 
-    public static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1_000, 3_000, 1_000, 200_000, 2_000);
+    /** The heap of an API key with its session, and about twice what a connection may hold outside the memory budget. */
+    private static final int KEY_BYTES = 32 << 10;
+
+    /** Leaves binary clients a part of a shard's default {@code max_connections}. */
+    private static final int MAX_DEFAULT_SESSIONS = 30_000;
+
+    public static final WebSettings DEFAULTS = computeDefaults(
+            Runtime.getRuntime().availableProcessors(),
+            Runtime.getRuntime().maxMemory(),
+            ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount());
 
     public WebSettings {
         ConfigChecks.checkPattern("quote_asset", quoteAsset, "[A-Z0-9]{2,10}");
@@ -49,6 +60,20 @@ public record WebSettings(
         ConfigChecks.checkRange("connections_per_second", connectionsPerSecond, 40, 1 << 20);
         ConfigChecks.checkRange("max_streams", maxStreams, 1, 1 << 24);
         ConfigChecks.checkRange("anonymous_calls_per_second", anonymousCallsPerSecond, 100, 1 << 20);
+    }
+
+    /** The shards keep a quarter of the cores, and binary clients a quarter of the descriptors. Keys and connections take a third of the heap each. */
+    static WebSettings computeDefaults(int coreCount, long heapBytes, long descriptorCount) {
+        long keyCount = heapBytes / 3 / KEY_BYTES;
+        return new WebSettings(
+                /* enabled= */ true,
+                "USDT",
+                Math.clamp(coreCount * 3L / 4, 1, 8),
+                Math.clamp(keyCount, 1, MAX_DEFAULT_SESSIONS),
+                Math.clamp(Math.min(2 * keyCount, descriptorCount / 4 * 3), 1, 1 << 20),
+                HANDSHAKES_PER_THREAD_SECOND * Math.clamp(coreCount / 4, 1, 4),
+                /* maxStreams= */ 200_000,
+                /* anonymousCallsPerSecond= */ 2_000);
     }
 
     /** Returns the number of threads for TLS handshakes and the connections without a key. */
@@ -66,6 +91,6 @@ public record WebSettings(
                 new AnonymousCallLimiter(connectionsPerSecond, clock),
                 new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, GUARANTEED_SIGNATURE_CHECKS_PER_SECOND, clock),
                 new KeyOwners(),
-                new InputBudget());
+                ByteRateLimiter.createForInput());
     }
 }

@@ -31,7 +31,7 @@ class CallerTest {
             new AnonymousCallLimiter(100, () -> 1_000),
             new AnonymousCallLimiter(MAX_SIGNATURE_CHECKS, () -> 1_000),
             new KeyOwners(),
-            new InputBudget());
+            ByteRateLimiter.createForInput());
 
     @Test
     void allKeysOfAnOwnerTakeAtMostHalfOfTheSignatureChecks() {
@@ -65,14 +65,14 @@ class CallerTest {
 
     @Test
     void aConnectionSpendsItsOwnersBudgetsOnlyWhileItsKeyHasASession() {
-        var budget = new InputBudget();
+        var budget = ByteRateLimiter.createForInput();
         budget.chargeBytes(FLOOD_BYTES, System.nanoTime());
 
         assertThat(isPausedByLargeCall(budget, /* isRevoked= */ false)).isTrue();
         assertThat(isPausedByLargeCall(budget, /* isRevoked= */ true)).isFalse();
     }
 
-    private boolean isPausedByLargeCall(InputBudget budget, boolean isRevoked) {
+    private boolean isPausedByLargeCall(ByteRateLimiter budget, boolean isRevoked) {
         var channel = new EmbeddedChannel();
         var caller = new Caller(policy, channel, ADDRESS);
         channel.pipeline().addLast(caller.getInput());

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class InputGateTest {
-    private final InputBudget budget = new InputBudget();
+    private final ByteRateLimiter budget = ByteRateLimiter.createForInput();
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final InputGate gate = new InputGate(channel, () -> {});
 
@@ -24,7 +24,7 @@ class InputGateTest {
     void aLoginEndsThePauseThatKeysWithoutOneCaused() {
         channel.writeInbound(Unpooled.wrappedBuffer(new byte[2_000_000]));
 
-        gate.setBudget(new InputBudget());
+        gate.setBudget(ByteRateLimiter.createForInput());
 
         assertThat(channel.config().isAutoRead()).isTrue();
     }

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.webapi.memory.MemoryBudget;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -146,6 +147,8 @@ class MemoryBoundTest {
         String request = "GET /fapi/v1/exchangeInfo HTTP/1.1\r\n\r\n";
         TestConnection connection = fixture.connectTrader();
         assertThat(connection.call(request).body().toString()).hasSizeGreaterThan(FREE_BYTES / 20);
+        // The long reply counts until its last slice is written, which this call follows.
+        connection.call("GET /fapi/v1/ping HTTP/1.1\r\n\r\n");
         fillBudget();
         fixture.shard.heldTemplates.add(RequestsDecoder.TEMPLATE_ID);
 
@@ -182,7 +185,13 @@ class MemoryBoundTest {
     }
 
     private void waitUntilUsed(LongPredicate isExpected) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
         while (!isExpected.test(memory.getUsedBytes() - initialBytes)) {
+            assertThat(System.nanoTime() - deadlineNs)
+                    .as(
+                            "time beyond the deadline, with usedBytes=%d initialBytes=%d",
+                            memory.getUsedBytes(), initialBytes)
+                    .isNegative();
             Thread.sleep(10);
         }
     }

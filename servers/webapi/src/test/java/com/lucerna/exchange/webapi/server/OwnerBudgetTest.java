@@ -123,6 +123,34 @@ class OwnerBudgetTest {
     }
 
     @Test
+    void longRepliesBlockOnlyTheFurtherListsOfTheirOwner() throws Exception {
+        logIn(connection, 200);
+        logIn(connection, 300);
+        IntStream.range(0, 2_000).forEach(_ -> fixture.shard.orders.addOrder(1, "", 5, 0));
+        int listCount = 0;
+        while (listCount < 100
+                && sendCall(connection, 200, "GET", "v1/openOrders", "").status() == 200) {
+            listCount++;
+        }
+
+        assertThat(listCount).as("lists of about 1 MB").isBetween(10, 30);
+        assertThat(callUntilAnswered(connection, 201, "GET", "v1/openOrders", "")
+                        .status())
+                .isEqualTo(429);
+        assertThat(sendCall(connection, 200, "GET", "v1/order", "symbol=M1&orderId=1")
+                        .status())
+                .isEqualTo(200);
+        assertThat(sendCall(connection, 200, "DELETE", "v1/order", "orderId=1").status())
+                .isEqualTo(200);
+        assertThat(sendCall(connection, 300, "GET", "v1/openOrders", "").status())
+                .isEqualTo(200);
+        long laterMs = fixture.nowMs + 1_000;
+        fixture.nowMs = laterMs;
+        assertThat(sendCall(connection, 200, "GET", "v1/openOrders", "").status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void aCancelGetsASessionWhileOtherOwnersStreamOnAll() throws Exception {
         for (int accountId = 2; accountId < 2 + MAX_SESSIONS; accountId++) {
             openStream(100 * accountId);
