@@ -17,7 +17,14 @@ export class Bots {
 
   async listMarket() {
     const parameters = ["--tick=0.01", "--lot=0.001", "index_timeout_ms=0", "max_basis_ppm=0", "funding_interval_ms=0"];
-    await this.deployment.run("admin", "set-market", symbol, "--tier=0=50", "max_index_move_ppm=1000000", ...parameters);
+    await this.deployment.run(
+      "admin",
+      "set-market",
+      symbol,
+      "--tier=0=50",
+      "max_index_move_ppm=1000000",
+      ...parameters,
+    );
     await this.reportPrice(100);
     [this.maker, this.freqtrade, this.hummingbot] = await Promise.all([
       this.fundTrader(await this.deployment.createAccount("read,trade"), 100_000),
