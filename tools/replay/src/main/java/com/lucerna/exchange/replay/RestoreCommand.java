@@ -60,8 +60,7 @@ public final class RestoreCommand extends OfflineCommand {
             names = StoppedServerCheck.OPTION_NAME,
             paramLabel = "NAME",
             split = ",",
-            description =
-                    "The operators and gateways whose hosts do not answer, and which you know to be stopped or destroyed.")
+            description = "The operators and gateways on other hosts that you know to be stopped or destroyed.")
     private List<String> assumedStoppedNames = new ArrayList<>();
 
     @Option(

@@ -23,7 +23,7 @@ final class StoppedServerCheck {
     /**
      * Throws unless the gateways and the operators from {@code firstGeneration} on have stopped.
      *
-     * @param assumedNames the servers that count as stopped if their hosts do not answer
+     * @param assumedNames the servers that count as stopped if they are on other hosts, or their ports do not answer
      */
     static void checkStopped(
             Deployment deployment, int firstGeneration, Collection<String> assumedNames, Duration timeout) {
@@ -40,8 +40,8 @@ final class StoppedServerCheck {
             }
         }
         if (!assumedNames.containsAll(silentNames)) {
-            throw new UserInputException("the hosts of " + String.join(", ", silentNames)
-                    + " do not answer, so those servers may still acknowledge orders that the restore abandons."
+            throw new UserInputException("this host cannot prove the stop of " + String.join(", ", silentNames)
+                    + ": a firewall may hide those servers, which would acknowledge orders that the restore abandons."
                     + " Make sure that they are stopped or destroyed, and repeat the command with " + OPTION_NAME + " "
                     + String.join(",", silentNames));
         }

@@ -53,7 +53,7 @@ class StoppedServerCheckTest {
     }
 
     @Test
-    void refusedConnectionProvesAStop() throws IOException {
+    void refusedConnectionOnThisHostProvesAStop() throws IOException {
         var unusedSocket = new Socket();
         sockets.add(unusedSocket);
         unusedSocket.bind(new InetSocketAddress(LOOPBACK, 0));

@@ -88,7 +88,7 @@ record RestartCheck(Deployment deployment) {
                 : RegistryReplicas.listReplicas(deployment).get(node.id()).port();
     }
 
-    /** An operator that does not answer may still vote, unless its host refuses the connection. */
+    /** An operator that does not answer may still vote, unless it is on this host, which refuses the connection. */
     private void checkSilentOperator(Node node) {
         List<Node> operators = Node.listOperators(deployment, node.generation());
         long voterCount = new StatusClient(deployment)
