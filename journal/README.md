@@ -44,7 +44,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-engine-lead-08-trimming-has-no-budget](bugs/r6-engine-lead-08-trimming-has-no-budget.md) | fixed | Removals of reduce-only and tied orders have no budget |
 | [r6-record-lead-03-no-upgrade-while-a-site-is-lost](bugs/r6-record-lead-03-no-upgrade-while-a-site-is-lost.md) | fixed | While one site is lost, a new cluster never recovers |
 | [r6-record3-06-declared-loss-reissues-secret](bugs/r6-record3-06-declared-loss-reissues-secret.md) | open | After `declare-lost`, a lost key's secret opens another account, and a revoked key works |
-| [r6-record5-03-balance-proof-goes-back](bugs/r6-record5-03-balance-proof-goes-back.md) | open | A balance proof can be of an earlier epoch than the last one, or missing |
+| [r6-record5-03-balance-proof-goes-back](bugs/r6-record5-03-balance-proof-goes-back.md) | fixed | A balance proof can be of an earlier epoch than the last one, or missing |
 | [r6-recovery-02-rejections-defeat-waiver-search](bugs/r6-recovery-02-rejections-defeat-waiver-search.md) | open | Rejections defeat the search for margin waivers |
 | [r6-registry-two-lost-logs-elect-no-leader](bugs/r6-registry-two-lost-logs-elect-no-leader.md) | open | No registry replica leads after two have lost their Raft logs |
 | [r6-registry5-01-log-deletion-leaves-no-majority](bugs/r6-registry5-01-log-deletion-leaves-no-majority.md) | open | A registry replica that deletes its Raft log can leave no majority |

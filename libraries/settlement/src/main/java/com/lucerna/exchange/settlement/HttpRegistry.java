@@ -26,6 +26,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     private final FailoverClient client;
     private long historyId;
     private String readSuffix = "";
+    private String balanceSuffix = "";
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public HttpRegistry(URI baseUri, SSLContext sslContext) {
@@ -70,6 +71,11 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     public HttpRegistry acceptUnconfirmedReads() {
         readSuffix = "?" + UNCONFIRMED_QUERY;
         return this;
+    }
+
+    /** Lets this client get balance proofs from a leader that no operator has reached. They can be of an earlier epoch than the last proof. */
+    public void acceptUnconfirmedBalances() {
+        balanceSuffix = "?" + UNCONFIRMED_QUERY;
     }
 
     @Override
@@ -169,7 +175,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     @Override
     public Optional<BalanceProof> findBalanceProof(BalanceRequest request) {
-        return findResponse(() -> client.postResource("balanceproofs", request, BalanceProof.class));
+        return findResponse(() -> client.postResource("balanceproofs" + balanceSuffix, request, BalanceProof.class));
     }
 
     /** Returns a part of the leader's balances, unless they are of an epoch up to {@code afterEpoch}. The client needs a replica's certificate. */

@@ -117,6 +117,10 @@ final class CheckpointTable {
                 .flatMap(latest -> loadTree(latest.withdrawalRoot()).createProof(latest.epoch(), accountId));
     }
 
+    long getLatestBalanceEpoch() {
+        return tables.queryLong("SELECT coalesce(max(epoch), ?) FROM equity_limits", RegistryStatus.NO_EPOCH);
+    }
+
     Optional<BalanceStore.Commitment> findCommitment(long epoch) {
         return tables.findRow(
                 row -> new BalanceStore.Commitment(

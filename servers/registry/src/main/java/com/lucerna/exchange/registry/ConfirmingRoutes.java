@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry;
 
+import com.lucerna.exchange.checkpoint.BalanceProof;
 import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.ClusterHistory;
@@ -40,6 +41,7 @@ final class ConfirmingRoutes implements Routes {
     private final JournalConfirmation confirmation;
     private final ReceiptQuorum quorum;
     private final AbandonedBranches branches;
+    private final BalanceFloor balanceFloor;
     private final RegistryRoutes routes;
 
     /** These withhold the certificates of a history that a restore has replaced. */
@@ -55,6 +57,7 @@ final class ConfirmingRoutes implements Routes {
         this.confirmation = confirmation;
         this.quorum = quorum;
         branches = new AbandonedBranches(registry, confirmation);
+        balanceFloor = new BalanceFloor(registry);
         routes = new RegistryRoutes(registry);
     }
 
@@ -131,15 +134,14 @@ final class ConfirmingRoutes implements Routes {
                 }
                 return answerOnceCovered(handler, () -> findShownCount(route), ReceiptQuorum.Purpose.OTHER_CHANGE);
             }
-            // A balance proof names its signed epoch, so it is true on any disk.
             case "POST balanceproofs" -> {
-                if (findPeer(source, PeerIdentity.Role.GATEWAY).isPresent()) {
-                    return registry.getBalances()
-                            .findProof(RegistryRoutes.parseJson(body, BalanceRequest.class)
-                                    .accountId())
-                            .orElseThrow(RegistryRoutes::createMissingBalance);
-                }
-                return handler.get();
+                BalanceRequest request = RegistryRoutes.parseJson(body, BalanceRequest.class);
+                return HttpRegistry.UNCONFIRMED_QUERY.equals(uri.getRawQuery())
+                        ? findBalanceProof(source, request)
+                        : answerRead(route, () -> {
+                            balanceFloor.checkBalances();
+                            return findBalanceProof(source, request);
+                        });
             }
             case "GET balancepages/{id}" -> {
                 checkRole(source, PeerIdentity.Role.REGISTRY);
@@ -179,6 +181,13 @@ final class ConfirmingRoutes implements Routes {
         }
     }
 
+    private BalanceProof findBalanceProof(Object source, BalanceRequest request) {
+        return (findPeer(source, PeerIdentity.Role.GATEWAY).isPresent()
+                        ? registry.getBalances().findProof(request.accountId())
+                        : registry.findBalanceProof(request))
+                .orElseThrow(RegistryRoutes::createMissingBalance);
+    }
+
     /** The read follows the confirmation, because entries can return until then. */
     private CompletableFuture<Object> answerRead(String route, Supplier<Object> handler) {
         Supplier<CompletableFuture<Object>> read = () -> {
@@ -198,6 +207,8 @@ final class ConfirmingRoutes implements Routes {
             case "GET clusters" -> registry.getLastChange("clusters");
             case "GET checkpoints", "GET checkpoints/{id}", "GET proofs/{id}", "POST checkpoints" ->
                 registry.getLastChange("clusters", "checkpoints");
+            // An operator sends balances only after a covered read of their checkpoint.
+            case "POST balanceproofs" -> 0;
             default -> registry.getEntryCount();
         };
     }
@@ -217,6 +228,7 @@ final class ConfirmingRoutes implements Routes {
     /** An operator polls on the thread that renews its receipt, so it gets the covered history at once instead of waiting. */
     private ClusterHistory pollClusters() {
         confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, /* canWait= */ false);
+        balanceFloor.fixMinEpoch();
         return findCoveredClusters()
                 .orElseThrow(() -> new RegistryUnavailableException(
                         "no majority of the operators has stored a receipt since this replica leads"));

@@ -425,6 +425,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return access.findProof(request, balances);
     }
 
+    /** Returns the latest registered epoch that commits to balances, or {@link RegistryStatus#NO_EPOCH}. */
+    long getLatestBalanceEpoch() {
+        return computeReadOnly(checkpoints::getLatestBalanceEpoch);
+    }
+
     BalanceStore getBalances() {
         return balances;
     }

@@ -4,13 +4,13 @@ import static com.lucerna.exchange.registry.RegistryFixture.DEPOSITED_TOTAL;
 import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
 import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.BalanceProof;
 import com.lucerna.exchange.checkpoint.BalanceTree;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.settlement.BalancePart;
 import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -140,6 +140,7 @@ class BalanceStoreTest {
             assertRefused(
                     RefusalCode.UNAUTHORIZED,
                     () -> cluster.client.postBalances(BalancePart.selectPages(1, tree, 0, 1)));
+            cluster.client.acceptUnconfirmedBalances();
             assertRefused(
                     RefusalCode.UNAUTHORIZED,
                     () -> cluster.client.findBalanceProof(BalanceRequest.createForGateway(2)));
@@ -185,13 +186,11 @@ class BalanceStoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-record5-03-balance-proof-goes-back", message = "the epoch of the survivor's proof")
     void failoverBeforeTheCopyServesNoEarlierProof() throws IOException {
         checkProofAfterFailover(List.of(1, 2));
     }
 
     @Test
-    @ExpectedFailure(bug = "r6-record5-03-balance-proof-goes-back", message = "the epoch of the survivor's proof")
     void leaderWithoutBalancesDeniesNoFundedAccount() throws IOException {
         checkProofAfterFailover(List.of());
     }
@@ -210,8 +209,14 @@ class BalanceStoreTest {
                         () -> follower.findCheckpoint(1).isPresent());
                 follower.getBalances().addPart(BalancePart.selectPages(1, firstTree, 0, 2));
             }
-            postPages(2, registerTree(2, 25, 5), 0, 2);
+            BalanceTree secondTree = registerTree(2, 25, 5);
+            postPages(2, secondTree, 0, 2);
+            try (var operators = cluster.startOperators()) {
+                operators.waitForConfirmation();
+                assertThat(cluster.client.findCheckpoint(2)).isPresent();
+            }
             assertThat(cluster.client.findBalanceProof(createRequest(2, 2)).map(BalanceProof::epoch))
+                    .as("the epoch of a proof after the operators have stopped")
                     .contains(2L);
 
             cluster.stopReplicas(0);
@@ -220,12 +225,21 @@ class BalanceStoreTest {
                     () -> cluster.getStored(1).isLeader()
                             || cluster.getStored(2).isLeader());
 
-            try {
+            try (var operators = cluster.startOperators()) {
+                operators.waitForConfirmation();
+                assertThatThrownBy(() -> cluster.client.findBalanceProof(createRequest(2, 2)))
+                        .isInstanceOf(RegistryUnavailableException.class)
+                        .hasMessageContaining("lacks the balances of epoch=2");
+
+                for (int id = 1; id <= 2; id++) {
+                    SqliteRegistry survivor = cluster.getStored(id).getRegistry();
+                    cluster.waitUntil(
+                            "the survivor has the checkpoint",
+                            () -> survivor.findCheckpoint(2).isPresent());
+                    survivor.postBalances(BalancePart.selectPages(2, secondTree, 0, 2));
+                }
                 assertThat(cluster.client.findBalanceProof(createRequest(2, 2)).map(BalanceProof::epoch))
-                        .as("the epoch of the survivor's proof")
                         .contains(2L);
-            } catch (RegistryUnavailableException _) {
-                // Status 503 is correct while the leader lacks the balances of epoch 2.
             }
         }
     }

@@ -21,6 +21,7 @@ import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.registry.command.ProofCommand;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.settlement.BalancePart;
+import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
@@ -120,11 +121,16 @@ class RegistryServerTest {
         Path keyFile = Files.writeString(directory.resolve("owner.pem"), ownerKey.toPem());
         var output = new StringWriter();
 
+        // The journal may be of an old disk, so its balances may precede those of an earlier proof.
+        assertThatThrownBy(
+                        () -> createOperatorClient(server).findBalanceProof(BalanceRequest.createForGateway(accountId)))
+                .isInstanceOf(RegistryUnavailableException.class);
         new CommandLine(new ProofCommand())
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))
                 .execute(
                         "--balance",
+                        "--unconfirmed",
                         "--private-key=" + keyFile,
                         "--registry=" + getUri(server),
                         "--ca=" + authorityFile);

@@ -6,9 +6,11 @@ import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.BalanceRequest;
 import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +32,12 @@ public final class ProofCommand extends AccountCommand {
     @Option(names = "--balance", description = "Prove the account's equity instead of its withdrawals.")
     private boolean isOfBalance;
 
+    @Option(
+            names = "--unconfirmed",
+            description =
+                    "Accept a balance that may be of an earlier epoch than the last proof, for use while the operators are down.")
+    private boolean acceptsEarlierEpoch;
+
     @Option(names = "--file", paramLabel = "FILE", description = "Verify this saved proof instead of the latest one.")
     private @Nullable Path file;
 
@@ -46,7 +54,7 @@ public final class ProofCommand extends AccountCommand {
         if (isOfBalance) {
             BalanceProof proof = file != null
                     ? readProof(file, BalanceProof.class)
-                    : registry.findBalanceProof(createRequest(registry.getStatus(), accountId, holderId))
+                    : findBalanceProof(registry, createRequest(registry.getStatus(), accountId, holderId))
                             .orElseThrow(
                                     () -> new UserInputException(
                                             "the registry has no balance of account=" + accountId + " that holder="
@@ -78,8 +86,25 @@ public final class ProofCommand extends AccountCommand {
 
     /** A balance proof is verified against the signatures of its epoch, and must work while the operators are down. */
     @Override
-    boolean acceptsUnconfirmedReads() {
-        return isOfBalance;
+    void configureClient(HttpRegistry registry) {
+        if (isOfBalance) {
+            registry.acceptUnconfirmedReads();
+        }
+        if (acceptsEarlierEpoch) {
+            registry.acceptUnconfirmedBalances();
+        }
+    }
+
+    private Optional<BalanceProof> findBalanceProof(Registry registry, BalanceRequest request) {
+        try {
+            return registry.findBalanceProof(request);
+        } catch (RegistryUnavailableException e) {
+            throw acceptsEarlierEpoch
+                    ? e
+                    : new RegistryUnavailableException(
+                            e.getMessage()
+                                    + "; --unconfirmed proves the balance that the registry has, which may be of an earlier epoch");
+        }
     }
 
     private BalanceRequest createRequest(RegistryStatus status, int accountId, int holderId) {

@@ -51,14 +51,13 @@ abstract class RegistryClientCommand implements Subcommand, Callable<Integer> {
 
     abstract void callRegistry(Registry registry);
 
-    boolean acceptsUnconfirmedReads() {
-        return false;
-    }
+    void configureClient(HttpRegistry registry) {}
 
     @Override
     public final Integer call() {
         try (HttpRegistry registry = createClient()) {
-            return executeCommand(acceptsUnconfirmedReads() ? registry.acceptUnconfirmedReads() : registry);
+            configureClient(registry);
+            return executeCommand(registry);
         } catch (IllegalArgumentException e) {
             throw new UserInputException(String.valueOf(e.getMessage()), e);
         }

@@ -85,7 +85,7 @@ public final class RegistryPublisher {
 
     /** Keeps the balances of a saved snapshot until the registry has them, or until those of the next arrive. */
     public void addBalances(SnapshotManifest manifest, BalanceTree balances) {
-        newBalances = new BalanceUpload(manifest, balances);
+        newBalances = new BalanceUpload(manifest.getEpoch(), balances);
     }
 
     /** Brings the next round forward if there is a certificate that no round has tried. */
