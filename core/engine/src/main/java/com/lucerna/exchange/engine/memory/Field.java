@@ -71,6 +71,12 @@ public sealed interface Field {
         public void set(long record, int value) {
             UnsafeApi.putChar(record + offset, (char) value);
         }
+
+        /** Returns the new value. */
+        public int add(long record, int delta) {
+            set(record, get(record) + delta);
+            return get(record);
+        }
     }
 
     /** An unsigned 8-bit integer. */

@@ -21,6 +21,7 @@ import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.ScanPhases;
 import com.lucerna.exchange.engine.state.Sides;
@@ -61,6 +62,7 @@ public final class InvariantChecker {
             checkAccount(accountId);
             checkMarginBounds(accountId);
             checkReusedSums(accountId);
+            checkRows(accountId);
             checkMarginSettings(accountId);
         }
         checkEqual("changedIsolatedId", 0, state.marginSettings.changedIds.findIdFrom(0), IdSet.NO_ID);
@@ -293,7 +295,7 @@ public final class InvariantChecker {
                                     position, market, exposureLots, market.getMarkTicks())),
                     EngineLimits.MAX_INITIAL_MARGIN);
             maxGrossNotional = Math.addExact(maxGrossNotional, market.getMaxNotional(lots));
-            if (hasInitialMarginBound) {
+            if (MarginSums.hasInitialMargin(account)) {
                 checkBound("exposureLots", accountId, exposureLots, PositionRecord.RESERVED_LOTS.get(position));
             }
             if (lots != 0 && AccountRecord.SETTLED_FUNDING_VERSION.get(account) == state.markets.getFundingVersion()) {
@@ -322,13 +324,10 @@ public final class InvariantChecker {
         }
     }
 
-    /**
-     * A bound is kept while marks move within their envelopes and orders use the reserved lots, so it must already cover both. An
-     * exact sum is later moved from the marks of its version, so it must hold at those.
-     */
+    /** A bound is kept while marks move within their envelopes and orders use the reserved lots, so it must already cover both. */
     private void checkReusedSums(int accountId) {
         long account = accounts.getAccount(accountId);
-        if (!state.marginSums.isUsable(account)) {
+        if (!state.marginSums.isCurrent(account)) {
             return;
         }
         boolean isExact = MarginSums.isExact(account);
@@ -339,7 +338,7 @@ public final class InvariantChecker {
             long position = accounts.getPositionAt(positionIndexes[i]);
             Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
             int lots = PositionRecord.LOTS.get(position);
-            int maxTicks = isExact ? state.marginSums.findMarkTicks(account, market) : market.getMaxMarkTicks();
+            int maxTicks = isExact ? market.getMarkTicks() : market.getMaxMarkTicks();
             minValue += market.getNotional(lots, lots > 0 && !isExact ? market.getMinMarkTicks() : maxTicks)
                     - PositionRecord.COST.get(position)
                     - market.computeFundingPayment(position);
@@ -358,6 +357,47 @@ public final class InvariantChecker {
                 AccountRecord.MAX_MAINTENANCE_MARGIN.get(account));
         if (MarginSums.hasInitialMargin(account)) {
             checkBound("reservedMargin", accountId, reservedMargin, AccountRecord.MAX_INITIAL_MARGIN.get(account));
+        }
+    }
+
+    private void checkRows(int accountId) {
+        long account = accounts.getAccount(accountId);
+        boolean hasReservedLots = MarginSums.hasInitialMargin(account);
+        int previousMarketId = 0;
+        long unlistedLots = 0;
+        for (long row = PositionRows.getFirstRow(account);
+                row < PositionRows.getEndRow(account);
+                row += PositionRows.ROW_BYTES) {
+            long position = accounts.getRowPosition(account, row);
+            checkAtMost("previousRowMarketId", accountId, previousMarketId, PositionRows.MARKET_ID.get(row) - 1);
+            previousMarketId = PositionRows.MARKET_ID.get(row);
+            checkEqual("rowMarketId", accountId, previousMarketId, PositionRecord.MARKET_ID.get(position));
+            checkEqual("rowLots", accountId, PositionRows.LOTS.get(row), PositionRecord.LOTS.get(position));
+            checkTrue("isRowUsed", accountId, (PositionRows.LOTS.get(row) | PositionRows.RESERVED_LOTS.get(row)) != 0);
+            if (hasReservedLots) {
+                checkEqual(
+                        "rowLeverage",
+                        accountId,
+                        PositionRows.LEVERAGE.get(row),
+                        state.marginSettings.getLeverage(position));
+                checkEqual(
+                        "rowReservedLots",
+                        accountId,
+                        PositionRows.RESERVED_LOTS.get(row),
+                        PositionRecord.RESERVED_LOTS.get(position));
+                unlistedLots -= PositionRows.RESERVED_LOTS.get(row);
+            }
+        }
+        long debit = 0;
+        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+            debit += PositionRecord.COST.get(position) + market.computeFundingPayment(position);
+            unlistedLots += hasReservedLots ? PositionRecord.RESERVED_LOTS.get(position) : 0;
+        }
+        checkEqual("reservedLotsWithoutRow", accountId, unlistedLots, 0);
+        if (state.marginSums.hasCurrentDebit(account)) {
+            checkEqual("positionDebit", accountId, AccountRecord.POSITION_DEBIT.get(account), debit);
         }
     }
 

@@ -198,7 +198,7 @@ public final class StateLoader implements AutoCloseable {
             }
         }
         if (market != null && PositionRecord.LOTS.get(position) != 0) {
-            state.accounts.setHasPosition(state.accounts.getAccount(accountId), marketId, true);
+            state.accounts.updateRowLots(state.accounts.getAccount(accountId), position);
             if (PositionRecord.RANKING_NUMBER.get(position) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
                 market.enqueuePosition(position);
             }

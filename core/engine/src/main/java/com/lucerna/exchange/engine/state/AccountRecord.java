@@ -35,6 +35,9 @@ public final class AccountRecord {
     /** The notional of all positions at the highest prices of their markets. */
     public static final Field.Int64 MAX_GROSS_NOTIONAL = LAYOUT.addInt64("maxGrossNotional");
 
+    /** The cost of all positions plus their unsettled funding. See {@link MarginSums#hasCurrentDebit}. */
+    public static final Field.Int64 POSITION_DEBIT = LAYOUT.addInt64("positionDebit");
+
     public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
     public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");
 
@@ -42,14 +45,18 @@ public final class AccountRecord {
     public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
     /** Derived: the funding version at which every position was last found settled. */
     public static final Field.Int32 SETTLED_FUNDING_VERSION = LAYOUT.addInt32("settledFundingVersion");
-    /** Derived. */
-    public static final Field.Int32 POSITION_RECORD_COUNT = LAYOUT.addInt32("positionRecordCount");
     /** The index of the {@link AccountExtensionRecord}, if there is one. */
     static final Field.Int32 EXTENSION = LAYOUT.addInt32("extension");
     /** Derived: the number of nonzero positions. */
     public static final Field.Uint16 POSITION_COUNT = LAYOUT.addUint16("positionCount");
 
+    /** Derived. */
+    public static final Field.Uint16 POSITION_RECORD_COUNT = LAYOUT.addUint16("positionRecordCount");
+    /** Derived: see {@link PositionRows}. */
+    static final Field.Uint16 ROW_COUNT = LAYOUT.addUint16("rowCount");
+
     public static final Field.Uint8 EXISTS = LAYOUT.addUint8("exists");
+    private static final Field.Uint8 PREFETCH_BYTE = LAYOUT.addUint8("prefetchByte");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ACCOUNT_ID,
@@ -72,6 +79,6 @@ public final class AccountRecord {
 
     public static void prefetchBothLines(long account) {
         Prefetcher.touchRecord(account);
-        Prefetcher.touchField(account, POSITION_RECORD_COUNT);
+        PREFETCH_BYTE.set(account, 0);
     }
 }

@@ -265,38 +265,43 @@ public final class AccountState {
         return count;
     }
 
-    /** Returns the nonzero position that has {@code rank} such positions in markets with lower ids. */
-    public long getNonzeroPosition(long account, int rank) {
-        return getPositionAt(
-                PositionDirectories.findPositionIndex(account, PositionDirectories.getNonzeroMarketId(account, rank)));
+    public long getRowPosition(long account, long row) {
+        return getPositionAt(PositionDirectories.findPositionIndex(account, PositionRows.MARKET_ID.get(row)));
     }
 
     /** Starts loading the directory slots of the account's nonzero positions. */
     public void prefetchDirectory(long account) {
-        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
-            PositionDirectories.prefetchSlot(account, PositionDirectories.getNonzeroMarketId(account, rank));
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            PositionDirectories.prefetchSlot(account, PositionRows.MARKET_ID.get(row));
         }
     }
 
     /** Starts loading both cache lines of the account's nonzero positions. */
     public void prefetchNonzeroPositions(long account) {
-        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
-            PositionRecord.prefetchBothLines(getNonzeroPosition(account, rank));
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            PositionRecord.prefetchBothLines(getRowPosition(account, row));
         }
     }
 
-    /** Returns the lowest market id above {@code marketId} with a nonzero position, or {@link #NO_MARKET}. */
+    /** Returns the lowest market id above {@code marketId} with a nonzero position, or {@link #NO_MARKET}. Unlike a row, it stays valid across fills. */
     public static int findNextPositionMarketId(long account, int marketId) {
-        int rank = PositionDirectories.countNonzeroUpTo(account, marketId);
-        return rank < AccountRecord.POSITION_COUNT.get(account)
-                ? PositionDirectories.getNonzeroMarketId(account, rank)
-                : NO_MARKET;
+        long row = PositionRows.findNonzeroRowAfter(account, marketId);
+        return row == NO_RECORD ? NO_MARKET : PositionRows.MARKET_ID.get(row);
     }
 
-    /** Records that the position in a market became nonzero, or zero. */
-    public void setHasPosition(long account, int marketId, boolean hasPosition) {
-        PositionDirectories.setNonzero(account, marketId, hasPosition);
-        nonzeroPositionCount += hasPosition ? 1 : -1;
+    /** Copies the position's lots to its row, and returns that. Only {@link MarginSums} and a restore call it. */
+    public long updateRowLots(long account, long position) {
+        long row = PositionRows.claimHintedRow(account, position);
+        int lots = PositionRecord.LOTS.get(position);
+        int countChange = (lots == 0 ? 0 : 1) - (PositionRows.LOTS.get(row) == 0 ? 0 : 1);
+        PositionRows.LOTS.set(row, lots);
+        AccountRecord.POSITION_COUNT.add(account, countChange);
+        nonzeroPositionCount += countChange;
+        return row;
     }
 
     public int getNonzeroPositionCount() {

@@ -82,7 +82,7 @@ public final class LastOrderEvents {
         };
     }
 
-    public boolean isTracking() {
+    private boolean isTracking() {
         return GlobalRecord.FIRST_TRACKED_ORDER_ID.get(global) != 0;
     }
 }

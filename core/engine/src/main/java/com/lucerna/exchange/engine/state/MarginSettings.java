@@ -300,19 +300,28 @@ public final class MarginSettings {
 
     /** Returns the initial margin of {@code lots >= 0} of the position at a mark. It never falls as either rises. */
     public long computeInitialMargin(long position, Market market, long lots, int markTicks) {
-        int accountId = PositionRecord.ACCOUNT_ID.get(position);
-        return hasSettings(accountId)
-                ? computeInitialMargin(market, market.getNotional(lots, markTicks), getLeverage(accountId, market.id))
-                : market.computeMargin(lots, markTicks);
+        return computeInitialMargin(market, market.getNotional(lots, markTicks), getLeverage(position));
     }
 
     public static long computeInitialMargin(Market market, long notional, int leverage) {
-        return Math.max(market.computeNotionalMargin(notional), leverage == 0 ? 0 : Math.ceilDiv(notional, leverage));
+        return applyLeverage(market.computeNotionalMargin(notional), notional, leverage);
     }
 
-    private int getLeverage(int accountId, int marketId) {
+    /** Returns the initial margin of {@code notional}, for which the tiers require {@code tierMargin}. */
+    static long applyLeverage(long tierMargin, long notional, int leverage) {
+        return leverage == 0 ? tierMargin : Math.max(tierMargin, Math.ceilDiv(notional, leverage));
+    }
+
+    /** Returns the leverage that was chosen for a position record, or 0. */
+    public int getLeverage(long position) {
+        int accountId = PositionRecord.ACCOUNT_ID.get(position);
+        if (!hasSettings(accountId)) {
+            return 0;
+        }
         return MarginSettingRecord.LEVERAGE.get(
-                isIsolated(accountId) ? getIsolatedSetting(accountId) : getSetting(accountId, marketId));
+                isIsolated(accountId)
+                        ? getIsolatedSetting(accountId)
+                        : getSetting(accountId, PositionRecord.MARKET_ID.get(position)));
     }
 
     private int computeHash(int holderId, int marketId) {

@@ -1,13 +1,16 @@
 package com.lucerna.exchange.engine.state;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.MarginWaivers;
-import com.lucerna.exchange.engine.memory.Prefetcher;
+import java.util.Arrays;
 
 /**
- * Maintains each account's cached equity and margins, which fills and orders update in O(1). They are derived state, in one of two modes.
+ * Maintains each account's cached equity and margins, and the {@link PositionRows} that they are summed from. Fills and orders update
+ * the sums in O(1). They are derived state, in one of two modes.
  *
  * <p>As <em>bounds</em> they are the lowest equity and the highest margins over the envelopes of the marks, so they outlast
- * ordinary moves. As <em>exact</em> sums they serve an account near a limit, and follow the {@link MarkChanges} on their next use.
+ * ordinary moves. As <em>exact</em> sums they serve an account near a limit, and are summed again after any mark has changed.
  */
 public final class MarginSums {
     // An account's stamp is a version of the envelopes or of the marks, followed by these flags.
@@ -15,25 +18,29 @@ public final class MarginSums {
     private static final int HAS_INITIAL_MARGIN = 2;
     private static final int FLAG_COUNT = 2;
 
+    /** With more rows an account is probably a maker, whose orders rarely change a row while its bounds are current. */
+    private static final int MAX_SPECULATIVE_ROW_COUNT = 32;
+
     public MarginWaivers waivers = MarginWaivers.NONE;
 
     private final AccountState accounts;
     private final MarginSettings settings;
     private final Markets markets;
-    private final MarkChanges changes;
 
     MarginSums(AccountState accounts, Markets markets) {
         this.accounts = accounts;
         this.markets = markets;
         settings = accounts.marginSettings;
-        changes = markets.markChanges;
     }
 
     public static boolean isExact(long account) {
         return (AccountRecord.SUMS_STAMP.get(account) & IS_EXACT) != 0;
     }
 
-    /** Returns whether the sums include the initial margin, which only orders need. */
+    /**
+     * Returns whether the sums include the initial margin, which only orders need. Each row then has its leverage, and reserved lots that
+     * cover the position's exposure. For exact sums they equal it. This outlasts a change of the marks.
+     */
     public static boolean hasInitialMargin(long account) {
         return (AccountRecord.SUMS_STAMP.get(account) & HAS_INITIAL_MARGIN) != 0;
     }
@@ -44,22 +51,12 @@ public final class MarginSums {
 
     /** Returns whether the sums hold at the present marks. Other sums have no meaning. */
     public boolean isCurrent(long account) {
-        return getVersion(account) == (isExact(account) ? changes.getVersion() : markets.getEnvelopeVersion());
+        return getVersion(account) == getCurrentVersion(isExact(account));
     }
 
-    /** For tests: returns whether the sums are current, or are exact and can still follow the marks' changes. */
-    public boolean isUsable(long account) {
-        return isCurrent(account) || (isExact(account) && changes.hasChangesFrom(getVersion(account)));
-    }
-
-    /** For tests: returns the mark that usable exact sums have for a market. */
-    public int findMarkTicks(long account, Market market) {
-        for (long number = getVersion(account); number < changes.getVersion(); number++) {
-            if (changes.getMarketId(number) == market.id) {
-                return changes.getOldMarkTicks(number);
-            }
-        }
-        return market.getMarkTicks();
+    /** Returns whether the account's {@link AccountRecord#POSITION_DEBIT} includes the last funding. */
+    public boolean hasCurrentDebit(long account) {
+        return getVersion(account) >= markets.getLastFundingVersion();
     }
 
     /** Makes the sums current, in either mode. */
@@ -79,21 +76,42 @@ public final class MarginSums {
     /** Returns the initial margin of current sums, or its bound. {@code positionIndexes} is scratch space. */
     public long claimInitialMargin(long account, int[] positionIndexes) {
         if (!hasInitialMargin(account)) {
-            sumInitialMargin(account, positionIndexes);
+            rebuildRows(account, positionIndexes);
+            AccountRecord.SUMS_STAMP.add(account, HAS_INITIAL_MARGIN);
+            sumRows(account);
         }
         return AccountRecord.MAX_INITIAL_MARGIN.get(account);
     }
 
-    /** Must precede a change of the position's lots or cost. */
+    /** Starts loading the rows if the account's next order or fill will probably read them. It reads both cache lines of the account. */
+    public void prefetchRows(long account) {
+        if (AccountRecord.ROW_COUNT.get(account) <= MAX_SPECULATIVE_ROW_COUNT
+                || isExact(account)
+                || !isCurrent(account)) {
+            PositionRows.prefetchRows(account);
+        }
+    }
+
+    /** Must precede a change of the position's lots or cost. Its funding must be settled. */
     public void removePosition(long account, long position, Market market) {
-        prepareUpdate(account);
         addPositionTerms(account, position, market, -1);
     }
 
     /** Must follow a change of the position's lots or cost. */
     public void addPosition(long account, long position, Market market) {
         addPositionTerms(account, position, market, 1);
-        updateExposure(account, position);
+        long row = accounts.updateRowLots(account, position);
+        long exposureLots = PositionRecord.getExposureLots(position, Sides.BUY, 0);
+        if (changesReservedLots(account, position, exposureLots)) {
+            setReservedLots(account, position, row, exposureLots);
+        }
+        PositionRows.removeRowIfEmpty(account, row);
+    }
+
+    /** Must accompany the settlement of a position's funding. */
+    public static void recordFundingPayment(long account, long payment) {
+        AccountRecord.MIN_POSITION_VALUE.add(account, payment);
+        AccountRecord.POSITION_DEBIT.add(account, -payment);
     }
 
     /** Must follow every change of a position's open lots. */
@@ -110,109 +128,111 @@ public final class MarginSums {
 
     /** Makes the initial margin allow for {@code exposureLots}. For exact sums that must be the position's exposure. */
     public void reserveLots(long account, long position, long exposureLots) {
-        long reservedLots = PositionRecord.RESERVED_LOTS.get(position);
-        if (exposureLots > reservedLots || (isExact(account) && exposureLots != reservedLots)) {
-            setReservedLots(account, position, exposureLots);
+        if (changesReservedLots(account, position, exposureLots)) {
+            long row = PositionRows.claimRow(account, PositionRecord.MARKET_ID.get(position));
+            setReservedLots(account, position, row, exposureLots);
+            PositionRows.removeRowIfEmpty(account, row);
         }
     }
 
-    private void setReservedLots(long account, long position, long exposureLots) {
-        prepareUpdate(account);
-        Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
-        int markTicks = getMaxMarkTicks(account, market);
-        addInitialMargin(
-                account,
-                settings.computeInitialMargin(position, market, exposureLots, markTicks)
-                        - settings.computeInitialMargin(
-                                position, market, PositionRecord.RESERVED_LOTS.get(position), markTicks));
-        PositionRecord.RESERVED_LOTS.set(position, exposureLots);
+    private static boolean changesReservedLots(long account, long position, long exposureLots) {
+        long reservedLots = PositionRecord.RESERVED_LOTS.get(position);
+        return (exposureLots > reservedLots || (isExact(account) && exposureLots != reservedLots))
+                && hasInitialMargin(account);
     }
 
-    /** An update uses the present marks, so exact sums that cannot reach them lose their version. */
-    private void prepareUpdate(long account) {
-        if (isExact(account) && !isCurrent(account) && !tryApplyMarkChanges(account)) {
-            AccountRecord.SUMS_STAMP.add(account, -getVersion(account) << FLAG_COUNT);
+    private void setReservedLots(long account, long position, long row, long exposureLots) {
+        long oldLots = PositionRows.RESERVED_LOTS.get(row);
+        if (oldLots == 0) {
+            PositionRows.LEVERAGE.set(row, settings.getLeverage(position));
+        }
+        PositionRecord.RESERVED_LOTS.set(position, exposureLots);
+        PositionRows.RESERVED_LOTS.set(row, exposureLots);
+        if (isCurrent(account)) {
+            MarketTerms marketTerms = getMarketTerms(account);
+            addInitialMargin(
+                    account,
+                    computeInitialMargin(marketTerms, row, exposureLots)
+                            - computeInitialMargin(marketTerms, row, oldLots));
         }
     }
 
     private void renewSums(long account, boolean isExact) {
-        if (isExact && isExact(account) && tryApplyMarkChanges(account)) {
-            return;
+        if (!hasCurrentDebit(account)) {
+            sumDebit(account);
         }
+        // The reserved lots of bounds can exceed the exposures.
+        boolean keepsInitialMargin = hasInitialMargin(account) && (isExact(account) || !isExact);
         AccountRecord.SUMS_STAMP.set(
                 account,
-                isExact ? changes.getVersion() << FLAG_COUNT | IS_EXACT : markets.getEnvelopeVersion() << FLAG_COUNT);
-        AccountRecord.MIN_POSITION_VALUE.set(account, 0);
-        AccountRecord.MAX_MAINTENANCE_MARGIN.set(account, 0);
-        AccountRecord.MAX_GROSS_NOTIONAL.set(account, 0);
+                getCurrentVersion(isExact) << FLAG_COUNT
+                        | (isExact ? IS_EXACT : 0)
+                        | (keepsInitialMargin ? HAS_INITIAL_MARGIN : 0));
+        sumRows(account);
+    }
+
+    private void sumDebit(long account) {
         accounts.prefetchDirectory(account);
         accounts.prefetchNonzeroPositions(account);
-        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
-            long position = accounts.getNonzeroPosition(account, rank);
-            Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
-            addPositionTerms(account, position, market, 1);
-            AccountRecord.MIN_POSITION_VALUE.add(account, -market.computeFundingPayment(position));
+        long debit = 0;
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            long position = accounts.getRowPosition(account, row);
+            debit += PositionRecord.COST.get(position)
+                    + markets.getRowMarket(row).computeFundingPayment(position);
         }
+        AccountRecord.POSITION_DEBIT.set(account, debit);
     }
 
-    /** Makes exact sums current and returns true, unless the changes outnumber the positions that the sums cover. */
-    private boolean tryApplyMarkChanges(long account) {
-        long firstNumber = getVersion(account);
-        long endNumber = changes.getVersion();
-        int positionCount = hasInitialMargin(account)
-                ? AccountRecord.POSITION_RECORD_COUNT.get(account)
-                : AccountRecord.POSITION_COUNT.get(account);
-        if (endNumber - firstNumber > positionCount) {
-            return false;
-        }
-        for (long number = firstNumber; number < endNumber; number++) {
-            PositionDirectories.prefetchSlot(account, changes.getMarketId(number));
-        }
-        for (long number = firstNumber; number < endNumber; number++) {
-            Prefetcher.touchRecord(getChangedPosition(account, number));
-        }
-        for (long number = firstNumber; number < endNumber; number++) {
-            long position = getChangedPosition(account, number);
-            int lots = PositionRecord.LOTS.get(position);
-            long reservedLots = PositionRecord.RESERVED_LOTS.get(position);
-            if (lots != 0 || reservedLots != 0) {
-                Market market = markets.getMarket(changes.getMarketId(number));
-                int oldTicks = changes.getOldMarkTicks(number);
-                int newTicks = changes.getNewMarkTicks(number);
-                AccountRecord.MIN_POSITION_VALUE.add(account, market.getNotional(lots, newTicks - oldTicks));
-                AccountRecord.MAX_MAINTENANCE_MARGIN.add(
-                        account,
-                        market.computeMaintenanceMargin(lots, newTicks)
-                                - market.computeMaintenanceMargin(lots, oldTicks));
-                addInitialMargin(
-                        account,
-                        settings.computeInitialMargin(position, market, reservedLots, newTicks)
-                                - settings.computeInitialMargin(position, market, reservedLots, oldTicks));
+    /** Computes the sums in the mode of the account's stamp, without a read of any position record. */
+    private void sumRows(long account) {
+        MarketTerms marketTerms = getMarketTerms(account);
+        boolean hasInitialMargin = hasInitialMargin(account);
+        long value = -AccountRecord.POSITION_DEBIT.get(account);
+        long grossNotional = 0;
+        long maintenanceMargin = 0;
+        long initialMargin = 0;
+        for (long row = PositionRows.getFirstRow(account), endRow = PositionRows.getEndRow(account);
+                row < endRow;
+                row += PositionRows.ROW_BYTES) {
+            int marketId = PositionRows.MARKET_ID.get(row);
+            long terms = marketTerms.getTerms(marketId);
+            long lots = PositionRows.LOTS.get(row);
+            value += computeMinValue(terms, lots);
+            grossNotional += Math.abs(lots) * MarketTerms.LIMIT_LOT_VALUE.get(terms);
+            maintenanceMargin += computeMaintenanceMargin(marketTerms, marketId, lots);
+            if (hasInitialMargin) {
+                initialMargin = Math.min(
+                        initialMargin + computeInitialMargin(marketTerms, row, PositionRows.RESERVED_LOTS.get(row)),
+                        EngineLimits.MAX_INITIAL_MARGIN);
             }
         }
-        AccountRecord.SUMS_STAMP.add(account, (endNumber - firstNumber) << FLAG_COUNT);
-        return true;
+        AccountRecord.MIN_POSITION_VALUE.set(account, value);
+        AccountRecord.MAX_GROSS_NOTIONAL.set(account, grossNotional);
+        AccountRecord.MAX_MAINTENANCE_MARGIN.set(account, maintenanceMargin);
+        AccountRecord.MAX_INITIAL_MARGIN.set(account, initialMargin);
     }
 
-    private long getChangedPosition(long account, long number) {
-        return accounts.getPositionAt(PositionDirectories.findPositionIndex(account, changes.getMarketId(number)));
-    }
-
-    private void sumInitialMargin(long account, int[] positionIndexes) {
-        long initialMargin = 0;
-        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
-            long position = accounts.getPositionAt(positionIndexes[i]);
-            Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
+    /** Gives a row to each position with exposure, and reserves exactly that. */
+    private void rebuildRows(long account, int[] scratch) {
+        int rowCount = 0;
+        for (int i = 0, count = accounts.listPositions(account, scratch); i < count; i++) {
+            long position = accounts.getPositionAt(scratch[i]);
             long exposureLots = PositionRecord.getExposureLots(position, Sides.BUY, 0);
             PositionRecord.RESERVED_LOTS.set(position, exposureLots);
-            initialMargin = Math.min(
-                    initialMargin
-                            + settings.computeInitialMargin(
-                                    position, market, exposureLots, getMaxMarkTicks(account, market)),
-                    EngineLimits.MAX_INITIAL_MARGIN);
+            scratch[rowCount] = PositionRecord.MARKET_ID.get(position);
+            rowCount += exposureLots == 0 ? 0 : 1;
         }
-        AccountRecord.MAX_INITIAL_MARGIN.set(account, initialMargin);
-        AccountRecord.SUMS_STAMP.add(account, HAS_INITIAL_MARGIN);
+        Arrays.sort(scratch, 0, rowCount);
+        AccountRecord.ROW_COUNT.set(account, 0);
+        for (int i = 0; i < rowCount; i++) {
+            long row = PositionRows.appendRow(account, scratch[i]);
+            long position = accounts.getRowPosition(account, row);
+            PositionRows.LEVERAGE.set(row, settings.getLeverage(position));
+            PositionRows.LOTS.set(row, PositionRecord.LOTS.get(position));
+            PositionRows.RESERVED_LOTS.set(row, PositionRecord.RESERVED_LOTS.get(position));
+        }
     }
 
     /** A sum that has saturated is dropped, because it no longer has all of its terms. */
@@ -229,18 +249,43 @@ public final class MarginSums {
         AccountRecord.SUMS_STAMP.set(account, AccountRecord.SUMS_STAMP.get(account) & ~HAS_INITIAL_MARGIN);
     }
 
-    private static void addPositionTerms(long account, long position, Market market, int factor) {
-        int lots = PositionRecord.LOTS.get(position);
-        int maxMarkTicks = getMaxMarkTicks(account, market);
-        int minMarkTicks = isExact(account) ? maxMarkTicks : market.getMinMarkTicks();
-        long minValue = Math.min(market.getNotional(lots, minMarkTicks), market.getNotional(lots, maxMarkTicks));
-        AccountRecord.MIN_POSITION_VALUE.add(account, factor * (minValue - PositionRecord.COST.get(position)));
-        AccountRecord.MAX_GROSS_NOTIONAL.add(account, factor * market.getMaxNotional(lots));
-        AccountRecord.MAX_MAINTENANCE_MARGIN.add(account, factor * market.computeMaintenanceMargin(lots, maxMarkTicks));
+    private void addPositionTerms(long account, long position, Market market, int factor) {
+        MarketTerms marketTerms = getMarketTerms(account);
+        long terms = marketTerms.getTerms(market.id);
+        long lots = PositionRecord.LOTS.get(position);
+        long cost = PositionRecord.COST.get(position);
+        AccountRecord.POSITION_DEBIT.add(account, factor * cost);
+        AccountRecord.MIN_POSITION_VALUE.add(account, factor * (computeMinValue(terms, lots) - cost));
+        AccountRecord.MAX_GROSS_NOTIONAL.add(account, factor * Math.abs(lots) * MarketTerms.LIMIT_LOT_VALUE.get(terms));
+        AccountRecord.MAX_MAINTENANCE_MARGIN.add(
+                account, factor * computeMaintenanceMargin(marketTerms, market.id, lots));
     }
 
-    private static int getMaxMarkTicks(long account, Market market) {
-        return isExact(account) ? market.getMarkTicks() : market.getMaxMarkTicks();
+    private static long computeMinValue(long terms, long lots) {
+        long minLotValue = MarketTerms.MIN_LOT_VALUE.get(terms);
+        // A short position is worth least at the highest mark. A branch would be unpredictable.
+        return lots * (minLotValue + (lots >> 63 & (MarketTerms.MAX_LOT_VALUE.get(terms) - minLotValue)));
+    }
+
+    private static long computeMaintenanceMargin(MarketTerms marketTerms, int marketId, long lots) {
+        long terms = marketTerms.getTerms(marketId);
+        return marketTerms.computeMargin(terms, marketId, Math.abs(lots) * MarketTerms.MAX_LOT_VALUE.get(terms)) / 2;
+    }
+
+    private static long computeInitialMargin(MarketTerms marketTerms, long row, long lots) {
+        int marketId = PositionRows.MARKET_ID.get(row);
+        long terms = marketTerms.getTerms(marketId);
+        long notional = lots * MarketTerms.MAX_LOT_VALUE.get(terms);
+        return MarginSettings.applyLeverage(
+                marketTerms.computeMargin(terms, marketId, notional), notional, PositionRows.LEVERAGE.get(row));
+    }
+
+    private MarketTerms getMarketTerms(long account) {
+        return isExact(account) ? markets.markTerms : markets.envelopeTerms;
+    }
+
+    private long getCurrentVersion(boolean isExact) {
+        return isExact ? markets.getMarkVersion() : markets.getEnvelopeVersion();
     }
 
     private static long getVersion(long account) {

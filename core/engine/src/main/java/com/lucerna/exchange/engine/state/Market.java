@@ -135,6 +135,10 @@ public final class Market {
         return firstTierPpm;
     }
 
+    long getSecondTierMinNotional() {
+        return secondTierMinNotional;
+    }
+
     public int getMaxMarginPpm() {
         return tierPpms[tierCount - 1];
     }

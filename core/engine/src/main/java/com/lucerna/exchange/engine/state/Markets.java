@@ -40,8 +40,16 @@ public final class Markets {
     private final Market[] @Nullable [] singletonById = new Market[EngineLimits.MAX_MARKET_ID + 1][];
     private Market[] listedMarkets = {};
     private Market[] settlingMarkets = {};
-    final MarkChanges markChanges = new MarkChanges();
+    /** At the marks. */
+    final MarketTerms markTerms;
+    /** Over the envelopes of the marks. */
+    final MarketTerms envelopeTerms;
+
+    // The next three versions take their values from this counter, so they are ordered in time.
+    private long lastVersion = 1;
+    private long markVersion = 1;
     private long envelopeVersion = 1;
+    private long lastFundingVersion = 1;
     private int fundingVersion = 1;
     private long allLiveUntilMs = MarketTimeIndex.NO_TIME;
     /** The markets whose mark or parameters have changed since their envelope was centered. */
@@ -71,6 +79,8 @@ public final class Markets {
         queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
         bookNodes = SortedIndex.createNodeTable(store, MAX_BOOK_NODE_COUNT);
         levelPages = new LevelPages(store, orders);
+        markTerms = new MarketTerms(store, this);
+        envelopeTerms = new MarketTerms(store, this);
         offCenterIds = new IdSet(store, "off-center markets", EngineLimits.MAX_MARKET_ID);
         liveTimes = new MarketTimeIndex(treeNodes);
         unreportedIds = new IdSet(store, "unreported markets", EngineLimits.MAX_MARKET_ID);
@@ -88,6 +98,11 @@ public final class Markets {
     /** Returns a market that is known to be listed. */
     public Market getMarket(int marketId) {
         return Objects.requireNonNull(marketById[marketId]);
+    }
+
+    /** Returns the market of one of the {@link PositionRows}. */
+    public Market getRowMarket(long row) {
+        return getMarket(PositionRows.MARKET_ID.get(row));
     }
 
     public BookSide getBook(long order) {
@@ -166,7 +181,7 @@ public final class Markets {
     /** Rebuilds what is derived from the market's parameters. */
     public void reloadParameters(Market market) {
         market.loadTiers();
-        markChanges.discardChanges();
+        markVersion = ++lastVersion;
         indexMarkSourceTime(market);
         listSettlingMarkets();
         indexLiveTime(market);
@@ -214,6 +229,7 @@ public final class Markets {
     }
 
     private void indexLiveTime(Market market) {
+        markTerms.updateTerms(market, market.getMarkTicks(), market.getMarkTicks());
         liveTimes.setTime(market.id, computeLiveTimeMs(market));
         allLiveUntilMs = liveTimes.getMinTimeMs();
         if (isUnreported(market)) {
@@ -256,7 +272,7 @@ public final class Markets {
     /** Must follow each update of the index. With {@code isCurrent}, stops can still fire at the old mark. */
     public void setMarkTicks(Market market, int markTicks, boolean isCurrent) {
         if (markTicks != market.getMarkTicks()) {
-            markChanges.addChange(market.id, market.getMarkTicks(), markTicks);
+            markVersion = ++lastVersion;
         }
         market.triggers.setPrices(markTicks, MarketRecord.LAST_PRICE_TICKS.get(market.record), isCurrent);
         indexLiveTime(market);
@@ -266,6 +282,16 @@ public final class Markets {
         if (markTicks < market.getMinMarkTicks() || markTicks > market.getMaxMarkTicks()) {
             renewEnvelopes();
         }
+    }
+
+    /** Returns a number that changes when a mark or a tier changes, or funding is applied. */
+    long getMarkVersion() {
+        return markVersion;
+    }
+
+    /** Returns the value that both the mark version and the envelope version took at the last funding. */
+    long getLastFundingVersion() {
+        return lastFundingVersion;
     }
 
     /** Returns a number that changes when a mark leaves its envelope, a tier changes or funding is applied. */
@@ -282,8 +308,9 @@ public final class Markets {
         MarketRecord.FUNDING_INDEX.set(market.record, fundingIndex);
         changedMarkets.addMarket(market);
         fundingVersion++;
-        markChanges.discardChanges();
-        envelopeVersion++;
+        lastFundingVersion = ++lastVersion;
+        markVersion = lastVersion;
+        envelopeVersion = lastVersion;
     }
 
     public long getNextFundingTimeMs() {
@@ -332,11 +359,6 @@ public final class Markets {
     public boolean exceedsLevelLimit(BookSide book, int priceTicks) {
         return countLevels() >= EngineLimits.MAX_PRICE_LEVELS
                 && book.findFirstOrder(book.findLevelId(priceTicks)) == Table.NO_RECORD;
-    }
-
-    /** Returns whether {@code levelCount} more levels stay below every limit of levels. */
-    public boolean hasRoomForLevels(int levelCount) {
-        return countLevels() + levelCount < EngineLimits.MAX_SHARED_PRICE_LEVELS;
     }
 
     public boolean areSharedLevelsUsed() {
@@ -437,9 +459,11 @@ public final class Markets {
 
     /** Centers every envelope, not only the one that was left, so that a drift of all markets invalidates once. */
     private void renewEnvelopes() {
-        envelopeVersion++;
+        envelopeVersion = ++lastVersion;
         for (int marketId = 0; (marketId = offCenterIds.findIdFrom(marketId)) != IdSet.NO_ID; ) {
-            getMarket(marketId).centerEnvelope();
+            Market market = getMarket(marketId);
+            market.centerEnvelope();
+            envelopeTerms.updateTerms(market, market.getMinMarkTicks(), market.getMaxMarkTicks());
             offCenterIds.removeId(marketId);
         }
     }

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import java.util.function.Predicate;
@@ -66,9 +68,10 @@ public final class OutagePrices {
 
     public static boolean hasOutdatedPosition(ExchangeState state, long account) {
         if (isProtectionActive(state)) {
-            for (int marketId = 0;
-                    (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-                if (isOutdated(state, state.markets.getMarket(marketId))) {
+            for (long row = PositionRows.findFirstNonzeroRow(account);
+                    row != NO_RECORD;
+                    row = PositionRows.findNextNonzeroRow(account, row)) {
+                if (isOutdated(state, state.markets.getRowMarket(row))) {
                     return true;
                 }
             }
@@ -106,12 +109,6 @@ public final class OutagePrices {
                         state,
                         market -> market.hasOpenInterest()
                                 || (!state.getRules().narrowsRiskScanPause() && awaitsReport(state, market)));
-    }
-
-    /** Returns false only if no mark is outdated, and none can become so before the next outage. */
-    public static boolean mayHaveOutdatedMarks(ExchangeState state) {
-        return isProtectionActive(state)
-                && (state.getSteadyMs() <= getOutageEndMs(state) || hasOutdatedMarket(state, _ -> true));
     }
 
     private static boolean awaitsReport(ExchangeState state, Market market) {

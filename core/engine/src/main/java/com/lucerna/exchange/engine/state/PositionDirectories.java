@@ -12,8 +12,8 @@ import org.agrona.UnsafeApi;
 /**
  * Each account's map from market id to position index. Its size follows the account's number of position records.
  *
- * <p>A directory is a table of 2^n slots with linear probing from {@code marketId mod 2^n}, followed by the sorted ids of
- * the markets in which the position is nonzero. Code passes it as its address, which starts a cache line, plus n. All of
+ * <p>A directory is a table of 2^n slots with linear probing from {@code marketId mod 2^n}, followed by room for
+ * 2^(n-1) {@link PositionRows rows}. Code passes it as its address, which starts a cache line, plus n. All of
  * it is derived state.
  */
 public final class PositionDirectories {
@@ -35,7 +35,7 @@ public final class PositionDirectories {
     private long usedBytes;
 
     PositionDirectories(Store store) {
-        region = store.createRegion("position directories", 48L * EngineLimits.MAX_POSITIONS);
+        region = store.createRegion("position directories", 80L * EngineLimits.MAX_POSITIONS);
     }
 
     /** Returns the index of the account's position record in the market, or {@code NO_INDEX}. */
@@ -63,6 +63,10 @@ public final class PositionDirectories {
         return (directory & ~SLOT_BITS_MASK) + (long) (slotIndex & ((1 << (int) directory) - 1)) * SLOT_BYTES;
     }
 
+    static long getRowsAddress(long directory) {
+        return (directory & ~SLOT_BITS_MASK) + (long) getSlotCount(directory) * SLOT_BYTES;
+    }
+
     /** Adds a market that has no entry. A restore may call it concurrently for different accounts. */
     void addEntry(long account, int marketId, int positionIndex) {
         int entryCount = AccountRecord.POSITION_RECORD_COUNT.add(account, 1);
@@ -76,6 +80,7 @@ public final class PositionDirectories {
 
     /** Removes the entry of a market in which the position is zero. */
     void removeEntry(long account, int marketId) {
+        PositionRows.removeMarket(account, marketId);
         long directory = AccountRecord.DIRECTORY.get(account);
         long slot = findSlot(directory, marketId);
         UnsafeApi.putLong(slot, 0);
@@ -89,34 +94,6 @@ public final class PositionDirectories {
         if (entryCount > 0 && 8 * entryCount <= getSlotCount(directory)) {
             resizeDirectory(account, entryCount);
         }
-    }
-
-    /** Returns the market id of the nonzero position that has {@code rank} such positions before it. */
-    static int getNonzeroMarketId(long account, int rank) {
-        return UnsafeApi.getChar(getNonzeroEntry(AccountRecord.DIRECTORY.get(account), rank));
-    }
-
-    /** Returns the number of the account's nonzero positions in the markets up to {@code marketId}. */
-    static int countNonzeroUpTo(long account, int marketId) {
-        int rank = 0;
-        for (int count = AccountRecord.POSITION_COUNT.get(account); count > 0; count >>>= 1) {
-            int isNotAboveMask = (getNonzeroMarketId(account, rank + (count >>> 1)) - marketId - 1) >> 31;
-            rank += ((count + 1) >>> 1) & isNotAboveMask;
-        }
-        return rank;
-    }
-
-    /** Records that the position in a market that has an entry became nonzero, or zero. */
-    static void setNonzero(long account, int marketId, boolean isNonzero) {
-        int count = AccountRecord.POSITION_COUNT.get(account);
-        int rank = countNonzeroUpTo(account, marketId);
-        long successor = getNonzeroEntry(AccountRecord.DIRECTORY.get(account), rank);
-        int change = isNonzero ? 1 : -1;
-        UnsafeApi.copyMemory(successor, successor + (long) change * Short.BYTES, (long) (count - rank) * Short.BYTES);
-        if (isNonzero) {
-            UnsafeApi.putChar(successor, (char) marketId);
-        }
-        AccountRecord.POSITION_COUNT.set(account, count + change);
     }
 
     long getUsedBytes() {
@@ -136,10 +113,6 @@ public final class PositionDirectories {
         UnsafeApi.putLong(findSlot(directory, (int) (entry >>> Integer.SIZE)), entry);
     }
 
-    private static long getNonzeroEntry(long directory, int rank) {
-        return getSlot(directory, 0) + (long) getSlotCount(directory) * SLOT_BYTES + (long) rank * Short.BYTES;
-    }
-
     /** Moves the entries to the smallest directory of which {@code entryCount} entries use at most half. */
     private void resizeDirectory(long account, int entryCount) {
         long oldDirectory = AccountRecord.DIRECTORY.get(account);
@@ -157,9 +130,9 @@ public final class PositionDirectories {
             }
         }
         UnsafeApi.copyMemory(
-                getNonzeroEntry(oldDirectory, 0),
-                getNonzeroEntry(directory, 0),
-                (long) AccountRecord.POSITION_COUNT.get(account) * Short.BYTES);
+                getRowsAddress(oldDirectory),
+                getRowsAddress(directory),
+                (long) AccountRecord.ROW_COUNT.get(account) * PositionRows.ROW_BYTES);
         freeDirectory(oldDirectory);
     }
 
@@ -183,6 +156,6 @@ public final class PositionDirectories {
     }
 
     private static int computeBytes(int slotBits) {
-        return BitUtil.align((SLOT_BYTES + Short.BYTES) << slotBits, BitUtil.CACHE_LINE_LENGTH);
+        return (SLOT_BYTES + PositionRows.ROW_BYTES / 2) << slotBits;
     }
 }

@@ -60,6 +60,8 @@ public final class PositionRecord {
 
     /** Whether the armed dead-man timer spares the orders with a trigger. */
     public static final Field.Uint8 SPARES_STOPS = LAYOUT.addUint8("sparesStops");
+    /** Derived: the low byte of the index that its {@link PositionRows row} had at the last fill. */
+    static final Field.Uint8 ROW_HINT = LAYOUT.addUint8("rowHint");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
                     ACCOUNT_ID,

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 /**
  * Tells which marks are known to be stale. A position at such a mark is not liquidated, and its account gets no insurance payment.
  * Before rules version 6 no mark counts as stale here.
@@ -17,9 +19,13 @@ public final class StaleMarks {
     }
 
     public static boolean hasStalePosition(ExchangeState state, long account) {
-        int positionCount = mayExist(state) ? AccountRecord.POSITION_COUNT.get(account) : 0;
-        for (int rank = 0; rank < positionCount; rank++) {
-            if (isStale(state, getMarket(state, state.accounts.getNonzeroPosition(account, rank)))) {
+        if (!mayExist(state)) {
+            return false;
+        }
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            if (isStale(state, state.markets.getRowMarket(row))) {
                 return true;
             }
         }
@@ -32,13 +38,15 @@ public final class StaleMarks {
      */
     public static long computeStaleMargin(ExchangeState state, long account, Market excludedMarket) {
         long staleMargin = 0;
-        int positionCount = mayExist(state) ? AccountRecord.POSITION_COUNT.get(account) : 0;
-        for (int rank = 0; rank < positionCount; rank++) {
-            long position = state.accounts.getNonzeroPosition(account, rank);
-            Market market = getMarket(state, position);
+        if (!mayExist(state)) {
+            return 0;
+        }
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            Market market = state.markets.getRowMarket(row);
             if (market.id != excludedMarket.id && isStale(state, market)) {
-                staleMargin +=
-                        market.computeMaintenanceMargin(PositionRecord.LOTS.get(position), market.getMarkTicks());
+                staleMargin += market.computeMaintenanceMargin(PositionRows.LOTS.get(row), market.getMarkTicks());
             }
         }
         return staleMargin;
@@ -48,9 +56,5 @@ public final class StaleMarks {
     private static boolean mayExist(ExchangeState state) {
         return state.getRules().defersStaleDecisions()
                 && (OutageGrace.isActive(state) || !state.markets.areAllCurrent(state.getSteadyMs()));
-    }
-
-    private static Market getMarket(ExchangeState state, long position) {
-        return state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
     }
 }

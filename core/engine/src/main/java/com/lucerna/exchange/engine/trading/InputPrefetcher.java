@@ -15,11 +15,13 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
+import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
@@ -69,6 +71,7 @@ final class InputPrefetcher {
     private final Sessions sessions;
     private final AccountState accounts;
     private final Markets markets;
+    private final MarginSums sums;
     private final KnownOrders knownOrders;
     private final long ordersAddress;
     private final MakerPrefetcher makers;
@@ -106,6 +109,7 @@ final class InputPrefetcher {
         sessions = state.sessions;
         accounts = state.accounts;
         markets = state.markets;
+        sums = state.marginSums;
         knownOrders = state.knownOrders;
         ordersAddress = knownOrders.table.getAddress();
         makers = new MakerPrefetcher(state);
@@ -250,6 +254,7 @@ final class InputPrefetcher {
 
     private void prefetchPositionsAndNewOrders() {
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            sums.prefetchRows(TARGET.get(entry));
             long position = accounts.getPositionAt(
                     PositionDirectories.findPositionIndex(TARGET.get(entry), getMarketId(MESSAGE.get(entry))));
             TARGET.set(entry, position);
@@ -305,7 +310,7 @@ final class InputPrefetcher {
         for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
             long order = TARGET.get(entry);
             prefetchBookRemoval(order);
-            AccountRecord.prefetchBothLines(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)));
+            AccountRecord.prefetchBothLines(getOrderAccount(order));
             int priceTicks = (int) WireFields.AMEND_PRICE_TICKS.get(MESSAGE.get(entry));
             prefetchRestLevel(
                     entry,
@@ -316,6 +321,10 @@ final class InputPrefetcher {
             long order = TARGET.get(entry);
             prefetchBookRemoval(order);
             PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, order);
+            // Only exact sums follow a fall of the exposure.
+            if (MarginSums.isExact(getOrderAccount(order))) {
+                AccountRecord.prefetchBothLines(getOrderAccount(order));
+            }
         }
     }
 
@@ -338,6 +347,13 @@ final class InputPrefetcher {
         }
         for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
             markets.prefetchLevelTail(LEVEL_ID.get(entry));
+            sums.prefetchRows(getOrderAccount(TARGET.get(entry)));
+        }
+        for (long entry = cancels; entry < cancelsEnd; entry += ENTRY_BYTES) {
+            long account = getOrderAccount(TARGET.get(entry));
+            if (MarginSums.isExact(account)) {
+                PositionRows.prefetchRows(account);
+            }
         }
     }
 
@@ -347,6 +363,10 @@ final class InputPrefetcher {
         return id == NO_RECORD
                 ? getOrder(NO_INDEX)
                 : knownOrders.getClientIdSlot(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)), id);
+    }
+
+    private long getOrderAccount(long order) {
+        return accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order));
     }
 
     private long getOrder(int index) {

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -26,6 +27,16 @@ class InvariantCheckerTest {
                 createCase("maintenanceMargin", (account, _) -> AccountRecord.MAX_MAINTENANCE_MARGIN.set(account, -1)),
                 createCase("initialMargin", (account, _) -> AccountRecord.MAX_INITIAL_MARGIN.set(account, -1)),
                 createCase("exposureLots", (_, position) -> PositionRecord.RESERVED_LOTS.set(position, 0)),
+                createCase(
+                        "rowLots",
+                        (account, _) -> PositionRows.LOTS.add(PositionRows.findFirstNonzeroRow(account), 1 << 20)),
+                createCase(
+                        "rowLeverage",
+                        (account, _) -> PositionRows.LEVERAGE.set(PositionRows.getFirstRow(account), 77)),
+                createCase(
+                        "rowReservedLots",
+                        (account, _) -> PositionRows.RESERVED_LOTS.add(PositionRows.getFirstRow(account), 1)),
+                createCase("positionDebit", (account, _) -> AccountRecord.POSITION_DEBIT.add(account, 1)),
                 createCase("openLots", (_, position) -> PositionRecord.OPEN_LOTS.add(position, 1)));
     }
 
@@ -46,7 +57,8 @@ class InvariantCheckerTest {
             margin.computeInitialMargin(account);
             EngineInspector.checkInvariants(engine);
 
-            corruptRecords.accept(account, state.accounts.getNonzeroPosition(account, 0));
+            corruptRecords.accept(
+                    account, state.accounts.getRowPosition(account, PositionRows.findFirstNonzeroRow(account)));
             assertThatThrownBy(() -> EngineInspector.checkInvariants(engine)).hasMessageContaining(expectedMessage);
         }
     }

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.trading.account;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
@@ -9,6 +11,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.protocol.Limits;
@@ -133,11 +136,10 @@ public final class GainHold {
     public long computeGain(long account) {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         long gain = getOffset(accountId);
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            gain += computeDriftValue(
-                    state.markets.getMarket(marketId),
-                    PositionRecord.LOTS.get(accounts.getPosition(accountId, marketId)));
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            gain += computeDriftValue(state.markets.getRowMarket(row), PositionRows.LOTS.get(row));
         }
         return gain;
     }

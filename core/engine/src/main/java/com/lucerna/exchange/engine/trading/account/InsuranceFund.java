@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.trading.account;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.state.AccountExtensionRecord;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
@@ -9,7 +11,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.InsuranceDraws;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
-import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.protocol.Limits;
 
@@ -162,10 +164,12 @@ public final class InsuranceFund {
         long maxPart = change > 0 && StaleMarks.hasStalePosition(state, account)
                 ? accounts.getInsuranceClaim(account) - change
                 : Long.MAX_VALUE;
-        for (int marketId = 0; remainingWeight > 0; ) {
-            marketId = AccountState.findNextPositionMarketId(account, marketId);
-            Market market = state.markets.getMarket(marketId);
-            long weight = computeWeight(account, market, lossSum > 0);
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                remainingWeight > 0;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            Market market = state.markets.getRowMarket(row);
+            int marketId = market.id;
+            long weight = computeWeight(row, lossSum > 0);
             long part = Arithmetic.multiplyDivideDown(remainingAmount, weight, remainingWeight);
             remainingAmount -= part;
             remainingWeight -= weight;
@@ -249,16 +253,18 @@ public final class InsuranceFund {
 
     private long sumWeights(long account, boolean isByLoss) {
         long sum = 0;
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            sum += computeWeight(account, state.markets.getMarket(marketId), isByLoss);
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            sum += computeWeight(row, isByLoss);
         }
         return sum;
     }
 
     /** The loss is that of the drift. A loss from the entry price would let a trader choose the market by trading. */
-    private long computeWeight(long account, Market market, boolean isByLoss) {
-        int lots = PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), market.id));
+    private long computeWeight(long row, boolean isByLoss) {
+        Market market = state.markets.getRowMarket(row);
+        int lots = PositionRows.LOTS.get(row);
         return isByLoss
                 ? GainHold.computeMaxLoss(market, lots)
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());

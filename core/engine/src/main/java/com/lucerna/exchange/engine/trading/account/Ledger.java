@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.trading.account;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -9,10 +11,12 @@ import com.lucerna.exchange.engine.state.ExecutionCounters;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.MarginSettingRecord;
 import com.lucerna.exchange.engine.state.MarginSettings;
+import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OutagePrices;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
@@ -89,7 +93,7 @@ public final class Ledger {
                 position, sign * market.getNotional(trade.lots - closedLots, trade.priceTicks) - releasedCost);
         state.marginSums.addPosition(account, position, market);
         if (Integer.signum(oldLots) != Integer.signum(newLots)) {
-            changeDirection(account, position, market, oldLots);
+            changeDirection(position, market);
         }
         market.prepareWrite();
         MarketRecord.OPEN_INTEREST_LOTS.add(market.record, Math.max(0, newLots) - Math.max(0, oldLots));
@@ -127,7 +131,7 @@ public final class Ledger {
         accounts.positions.prepareWrite(position);
         PositionRecord.FUNDING_INDEX.add(position, indexChange);
         accounts.addCashKeepingScanLevel(account, -payment);
-        AccountRecord.MIN_POSITION_VALUE.add(account, payment);
+        MarginSums.recordFundingPayment(account, payment);
         market.prepareWrite();
         if (MarketRecord.FUNDING_DUST.add(market.record, dust) >= Arithmetic.BILLION) {
             MarketRecord.FUNDING_DUST.add(market.record, -Arithmetic.BILLION);
@@ -291,13 +295,11 @@ public final class Ledger {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            if (state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)
-                    && (!allowsHaltedLongs
-                            || PositionRecord.LOTS.get(
-                                            accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId))
-                                    < 0)) {
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            if (state.markets.getRowMarket(row).hasMode(MarketMode.HALTED)
+                    && (!allowsHaltedLongs || PositionRows.LOTS.get(row) < 0)) {
                 return ResultCode.MARKET_MODE;
             }
         }
@@ -309,13 +311,10 @@ public final class Ledger {
     }
 
     /** Updates what depends on a position's direction, after it opened, closed or flipped. */
-    private void changeDirection(long account, long position, Market market, int oldLots) {
+    private static void changeDirection(long position, Market market) {
         PositionRecord.RANKING_NUMBER.set(position, 0);
         PositionRecord.RANKING_SCORE.set(position, 0);
         boolean isOpen = PositionRecord.LOTS.get(position) != 0;
         PositionRecord.FUNDING_INDEX.set(position, isOpen ? MarketRecord.FUNDING_INDEX.get(market.record) : 0);
-        if (oldLots == 0 || !isOpen) {
-            accounts.setHasPosition(account, market.id, isOpen);
-        }
     }
 }

@@ -16,6 +16,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.StaleMarks;
@@ -70,19 +71,21 @@ public final class MarginCalculator {
 
     public long computeGrossNotional(long account) {
         long notional = 0;
-        for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
-            long position = accounts.getNonzeroPosition(account, rank);
-            Market market = getMarket(position);
-            notional += market.getNotional(Math.abs(PositionRecord.LOTS.get(position)), market.getMarkTicks());
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            Market market = markets.getRowMarket(row);
+            notional += market.getNotional(Math.abs(PositionRows.LOTS.get(row)), market.getMarkTicks());
         }
         return notional;
     }
 
     private long computeOwedFunding(long account) {
         long payment = 0;
-        for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
-            long position = accounts.getNonzeroPosition(account, rank);
-            payment += getMarket(position).computeFundingPayment(position);
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            payment += markets.getRowMarket(row).computeFundingPayment(accounts.getRowPosition(account, row));
         }
         return payment;
     }
@@ -144,8 +147,9 @@ public final class MarginCalculator {
 
     private boolean coversExactMargin(long account, long position, Market market, long oldLots, long newLots) {
         int markTicks = market.getMarkTicks();
-        long addedMargin = state.marginSettings.computeInitialMargin(position, market, newLots, markTicks)
-                - state.marginSettings.computeInitialMargin(position, market, oldLots, markTicks);
+        int leverage = state.marginSettings.getLeverage(position);
+        long addedMargin = MarginSettings.computeInitialMargin(market, market.getNotional(newLots, markTicks), leverage)
+                - MarginSettings.computeInitialMargin(market, market.getNotional(oldLots, markTicks), leverage);
         evaluateAccount(account);
         return addedMargin == 0 || equity >= computeInitialMargin(account) + addedMargin;
     }
@@ -338,9 +342,10 @@ public final class MarginCalculator {
     /** Returns by how much the account's live positions are worth more at the mark, which traders can steer, than at the index. */
     public long computeBasisGain(long account) {
         long gain = 0;
-        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
-            long position = accounts.getNonzeroPosition(account, rank);
-            gain += computeBasisGain(getMarket(position), PositionRecord.LOTS.get(position));
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            gain += computeBasisGain(markets.getRowMarket(row), PositionRows.LOTS.get(row));
         }
         return gain;
     }
@@ -365,11 +370,12 @@ public final class MarginCalculator {
             }
             return notional;
         }
-        for (int rank = 0; rank < positionCount; rank++) {
-            long position = accounts.getNonzeroPosition(account, rank);
-            Market market = getMarket(position);
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            Market market = markets.getRowMarket(row);
             if (!market.isLive(state.getSteadyMs())) {
-                notional += computeCollateral(market, PositionRecord.LOTS.get(position));
+                notional += computeCollateral(market, PositionRows.LOTS.get(row));
             }
         }
         return notional;
@@ -388,9 +394,10 @@ public final class MarginCalculator {
 
     private long computeCollateral(long account) {
         long collateral = 0;
-        for (int rank = 0, count = AccountRecord.POSITION_COUNT.get(account); rank < count; rank++) {
-            long position = accounts.getNonzeroPosition(account, rank);
-            collateral += computeCollateral(getMarket(position), PositionRecord.LOTS.get(position));
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            collateral += computeCollateral(markets.getRowMarket(row), PositionRows.LOTS.get(row));
         }
         return collateral;
     }
@@ -400,10 +407,6 @@ public final class MarginCalculator {
         return market.isLive(state.getSteadyMs())
                 ? market.computeMaintenanceMargin(lots, market.getMarkTicks())
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());
-    }
-
-    private Market getMarket(long position) {
-        return markets.getMarket(PositionRecord.MARKET_ID.get(position));
     }
 
     private long getMinEquity(long account) {

@@ -6,10 +6,12 @@ import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 
 /** Walks the first orders of the books that aggressive orders will trade with, and loads what their fills need. */
 public final class MakerPrefetcher {
@@ -17,6 +19,7 @@ public final class MakerPrefetcher {
     private static final int MAX_TAKER_COUNT = 512;
 
     private final Markets markets;
+    private final MarginSums sums;
     private final OpenOrders openOrders;
     private final SequentialIdIndex orderById;
     private final long ordersAddress;
@@ -32,8 +35,14 @@ public final class MakerPrefetcher {
 
     private int takerCount;
 
+    /** The makers whose accounts and positions the last step of the walks has requested. */
+    private final long[] filledMakers = new long[MAX_TAKER_COUNT];
+
+    private int filledCount;
+
     public MakerPrefetcher(ExchangeState state) {
         markets = state.markets;
+        sums = state.marginSums;
         openOrders = state.openOrders;
         orderById = state.knownOrders.orderById;
         ordersAddress = state.knownOrders.table.getAddress();
@@ -65,10 +74,12 @@ public final class MakerPrefetcher {
             advanceTakers();
         }
         takerCount = 0;
+        prefetchMakerRows();
     }
 
     /** Prefetches what a fill of each taker's present maker needs, and moves on to the next maker. */
     public void advanceTakers() {
+        prefetchMakerRows();
         int keptCount = 0;
         for (int i = 0; i < takerCount; i++) {
             BookSide book = books[i];
@@ -78,6 +89,7 @@ public final class MakerPrefetcher {
                 maker = book.findFirstOrder(book.getBestLevelId());
             } else {
                 prefetchFill(maker);
+                filledMakers[filledCount++] = maker;
                 lots -= OrderRecord.getRemainingLots(maker);
                 maker = lots >= 0 ? book.findNextOrder(maker) : NO_RECORD;
             }
@@ -104,6 +116,15 @@ public final class MakerPrefetcher {
                 OrderRecord.prefetchBothLines(thirdMaker);
             }
         }
+    }
+
+    private void prefetchMakerRows() {
+        for (int i = 0; i < filledCount; i++) {
+            long account = openOrders.getAccount(filledMakers[i]);
+            sums.prefetchRows(account);
+            PositionRows.prefetchHintedRow(account, openOrders.getPosition(filledMakers[i]));
+        }
+        filledCount = 0;
     }
 
     private void prefetchFill(long maker) {

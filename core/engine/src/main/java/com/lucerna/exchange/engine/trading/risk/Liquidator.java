@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading.risk;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.BinomialHeap;
-import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
@@ -14,6 +13,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.Sides;
@@ -282,32 +282,33 @@ public final class Liquidator {
 
     /** Returns the largest position in a live market whose mark is not stale, or no record. Before rules version 3 all markets must be live. */
     long findLiquidatablePosition(long account) {
-        long largestPosition = NO_RECORD;
+        long largestRow = NO_RECORD;
         long largestNotional = 0;
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            Market market = state.markets.getMarket(marketId);
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            Market market = state.markets.getRowMarket(row);
             if (!market.isLive(state.getSteadyMs()) || StaleMarks.isStale(state, market)) {
                 if (state.getRules().liquidatesBesideNonLiveMarkets()) {
                     continue;
                 }
                 return NO_RECORD;
             }
-            long candidate = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
-            long notional = market.getNotional(Math.abs(PositionRecord.LOTS.get(candidate)), market.getMarkTicks());
+            long notional = market.getNotional(Math.abs(PositionRows.LOTS.get(row)), market.getMarkTicks());
             if (notional > largestNotional) {
-                largestPosition = candidate;
+                largestRow = row;
                 largestNotional = notional;
             }
         }
-        return largestPosition;
+        return largestRow == NO_RECORD ? NO_RECORD : accounts.getRowPosition(account, largestRow);
     }
 
     private void requestQueues() {
-        for (int marketId = 0;
-                (marketId = AccountState.findNextPositionMarketId(account, marketId)) != AccountState.NO_MARKET; ) {
-            Market market = state.markets.getMarket(marketId);
-            int lots = PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId));
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            Market market = state.markets.getRowMarket(row);
+            int lots = PositionRows.LOTS.get(row);
             int queueBit = 1 << Sides.getOpposite(Sides.getPositionSide(lots));
             market.prepareWrite();
             MarketRecord.REQUESTED_QUEUES.set(

@@ -1,12 +1,15 @@
 package com.lucerna.exchange.engine.trading.risk;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Markets;
-import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.order.MakerPrefetcher;
@@ -19,6 +22,7 @@ final class ScanPrefetcher {
 
     private final AccountState accounts;
     private final Markets markets;
+    private final MarginSums sums;
     private final MakerPrefetcher makers;
     private final MarginCalculator margin;
 
@@ -29,6 +33,7 @@ final class ScanPrefetcher {
     ScanPrefetcher(ExchangeState state, MarginCalculator margin) {
         accounts = state.accounts;
         markets = state.markets;
+        sums = state.marginSums;
         makers = new MakerPrefetcher(state);
         this.margin = margin;
     }
@@ -53,14 +58,23 @@ final class ScanPrefetcher {
             if (AccountRecord.POSITION_COUNT.get(account) > 0 && (isRanking || !margin.hasSumsForVisit(account))) {
                 positionCount += AccountRecord.POSITION_COUNT.get(account);
                 groupAccounts[accountCount++] = account;
+                PositionRows.prefetchRows(account);
+            }
+        }
+        // The rows suffice for an account that keeps its margin and has no funding to settle.
+        int readCount = 0;
+        for (int i = 0; i < accountCount; i++) {
+            long account = groupAccounts[i];
+            if (isRanking || !sums.hasCurrentDebit(account) || !margin.meetsMaintenanceMargin(account)) {
+                groupAccounts[readCount++] = account;
                 accounts.prefetchDirectory(account);
             }
         }
-        for (int i = 0; i < accountCount; i++) {
+        for (int i = 0; i < readCount; i++) {
             accounts.prefetchNonzeroPositions(groupAccounts[i]);
         }
         if (!isRanking) {
-            prefetchMakers(accountCount);
+            prefetchMakers(readCount);
         }
     }
 
@@ -71,11 +85,15 @@ final class ScanPrefetcher {
             if (margin.meetsMaintenanceMargin(account) || margin.equity >= 0) {
                 continue;
             }
-            for (int rank = 0; rank < AccountRecord.POSITION_COUNT.get(account); rank++) {
-                long position = accounts.getNonzeroPosition(account, rank);
-                int lots = PositionRecord.LOTS.get(position);
-                Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
-                makers.addTaker(market.getBook(Sides.getPositionSide(lots)), Math.abs(lots), position);
+            for (long row = PositionRows.findFirstNonzeroRow(account);
+                    row != NO_RECORD;
+                    row = PositionRows.findNextNonzeroRow(account, row)) {
+                int lots = PositionRows.LOTS.get(row);
+                Market market = markets.getRowMarket(row);
+                makers.addTaker(
+                        market.getBook(Sides.getPositionSide(lots)),
+                        Math.abs(lots),
+                        accounts.getRowPosition(account, row));
             }
         }
         makers.finishWalks(MAX_MAKER_STAGE_COUNT);
