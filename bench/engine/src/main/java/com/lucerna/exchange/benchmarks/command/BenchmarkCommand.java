@@ -1,20 +1,28 @@
 package com.lucerna.exchange.benchmarks.command;
 
+import com.lucerna.exchange.benchmarks.engine.BuildComparison;
 import com.lucerna.exchange.benchmarks.engine.CheckpointBenchmark;
+import com.lucerna.exchange.benchmarks.engine.ClusterLog;
 import com.lucerna.exchange.benchmarks.engine.DeterminismRun;
 import com.lucerna.exchange.benchmarks.engine.EngineBenchmark;
+import com.lucerna.exchange.benchmarks.engine.EngineRunner;
 import com.lucerna.exchange.benchmarks.engine.RiskFeatureBenchmark;
 import com.lucerna.exchange.benchmarks.engine.StressBenchmark;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
 
 /** {@code lucerna benchmark}: measurements of the engine alone, in this process. */
@@ -48,9 +56,6 @@ public final class BenchmarkCommand implements Subcommand {
         @Option(names = "--client-order-ids", description = "Gives each order a client order id; not exchange-core.")
         boolean hasClientOrderIds;
 
-        @Option(names = "--repeats", description = "Timed runs (default: 3).")
-        int repeatCount = 3;
-
         EngineBenchmark.Settings createSettings(long seed) {
             EngineBenchmark.Mix mix;
             try {
@@ -70,17 +75,71 @@ public final class BenchmarkCommand implements Subcommand {
     }
 
     @Command(name = "engine", description = "Measures commands per second and batch latency on one thread.")
-    void measureEngine(@Mixin WorkloadOptions options) {
-        EngineBenchmark.measureThroughput(options.createSettings(seed), options.repeatCount, out);
+    void measureEngine(
+            @Mixin WorkloadOptions options,
+            @Option(names = "--repeats", defaultValue = "3", description = "Timed runs (default: 3).")
+                    int repeatCount) {
+        EngineBenchmark.measureThroughput(options.createSettings(seed), repeatCount, out);
+    }
+
+    @Command(
+            name = "compare",
+            description =
+                    "Times other builds and this one on a recorded cluster log or a mix. The exit code is 1 if their outputs or states differ.")
+    int compareBuilds(
+            @Parameters(
+                            paramLabel = "BASELINE",
+                            arity = "1..*",
+                            description =
+                                    "The lucerna.jar, or the class path, of another build. Times are relative to the first.")
+                    List<String> baselines,
+            @Option(
+                            names = "--log",
+                            paramLabel = "DIRECTORY",
+                            description = "A stopped deployment, such as 'bench --keep' leaves. Default: the mix.")
+                    @Nullable
+                    Path deploymentDirectory,
+            @Option(
+                            names = "--skip-messages",
+                            defaultValue = "0",
+                            description = "The log's first messages, which the total leaves out (default: 0).")
+                    long skippedMessageCount,
+            @Option(
+                            names = "--row-messages",
+                            defaultValue = "1000000",
+                            description = "Messages in each printed row (default: 1,000,000).")
+                    long rowMessageCount,
+            @Option(names = "--rules-version", description = "Default: that of the log, or this build's.") @Nullable
+                    Integer rulesVersion,
+            @Mixin WorkloadOptions options) {
+        checkPositive("--row-messages", rowMessageCount);
+        var comparison = new BuildComparison(baselines, out);
+        if (deploymentDirectory == null) {
+            return EngineBenchmark.compareBuilds(
+                            options.createSettings(seed),
+                            comparison,
+                            Objects.requireNonNullElse(rulesVersion, RulesVersion.CURRENT),
+                            rowMessageCount,
+                            out)
+                    ? 0
+                    : 1;
+        }
+        try (var log = new ClusterLog(deploymentDirectory)) {
+            EngineRunner.Start start =
+                    rulesVersion == null ? log.getStart() : log.getStart().withRulesVersion(rulesVersion);
+            return comparison.compareBuilds(start, log.readBatches(), skippedMessageCount, rowMessageCount) ? 0 : 1;
+        }
     }
 
     @Command(name = "checkpoint", description = "Measures latency during a checkpoint, and the time of a restore.")
     void measureCheckpoint(
             @Mixin WorkloadOptions options,
-            @Option(names = "--rate", defaultValue = "200000", description = "Commands a second.") int ratePerS) {
+            @Option(names = "--rate", defaultValue = "200000", description = "Commands a second.") int ratePerS,
+            @Option(names = "--repeats", defaultValue = "3", description = "Timed runs (default: 3).")
+                    int repeatCount) {
         checkPositive("--rate", ratePerS);
         CheckpointBenchmark benchmark = new CheckpointBenchmark(options.createSettings(seed), ratePerS, out);
-        for (int i = 0; i < options.repeatCount; i++) {
+        for (int i = 0; i < repeatCount; i++) {
             for (CheckpointBenchmark.Design design : CheckpointBenchmark.Design.values()) {
                 benchmark.measureCheckpoint(design);
             }

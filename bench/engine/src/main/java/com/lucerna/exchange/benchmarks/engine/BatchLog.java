@@ -3,6 +3,7 @@ package com.lucerna.exchange.benchmarks.engine;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -33,6 +34,16 @@ final class BatchLog {
 
     int getCommandCount(int batchIndex) {
         return batches.get(batchIndex).commandCount();
+    }
+
+    Iterator<EngineRunner.Batch> copyBatches() {
+        return batches.stream()
+                .map(batch -> {
+                    byte[] inputs = new byte[batch.length()];
+                    batch.segment().getBytes(batch.offset(), inputs);
+                    return new EngineRunner.Batch(batch.position(), batch.timeMs(), inputs);
+                })
+                .iterator();
     }
 
     /** Replaces the content of {@code output} with the batch's outputs. */

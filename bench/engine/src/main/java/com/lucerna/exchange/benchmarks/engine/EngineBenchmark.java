@@ -1,10 +1,13 @@
 package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.factory.Engines;
 import java.io.PrintWriter;
+import java.util.HexFormat;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** Measures the commands per second of one matching thread, sessions, margin checks and all outputs included. */
@@ -62,6 +65,22 @@ public final class EngineBenchmark {
                 run.checkFinalState(engine);
             }
         }
+    }
+
+    /** Compares the measured part of one recording, and returns whether the builds agree. */
+    public static boolean compareBuilds(
+            Settings settings, BuildComparison comparison, int rulesVersion, long rowMessageCount, PrintWriter out) {
+        RecordedRun run = settings.recordRun(out);
+        long setUpCount = IntStream.range(0, run.firstMeasuredIndex())
+                .mapToLong(run.log()::getCommandCount)
+                .sum();
+        Genesis genesis = ExchangeDriver.GENESIS;
+        var start = new EngineRunner.Start(
+                genesis.getExchangeId(),
+                HexFormat.of().formatHex(genesis.getAdminPublicKey()),
+                genesis.getEpochLengthMs(),
+                rulesVersion);
+        return comparison.compareBuilds(start, run.log().copyBatches(), setUpCount, rowMessageCount);
     }
 
     private static void timeBatches(RecordedRun run, Engine engine, PrintWriter out) {

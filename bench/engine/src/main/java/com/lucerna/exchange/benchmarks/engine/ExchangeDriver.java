@@ -57,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 final class ExchangeDriver implements AutoCloseable {
     static final int FIRST_ACCOUNT_ID = 3;
     static final long CASH_UNIT = 1_000_000;
+    static final Genesis GENESIS = new Genesis("benchmark", new byte[Genesis.PUBLIC_KEY_LENGTH], 600_000);
     /** Administration is set-up and is never timed, so its signatures are not checked. */
     static final SignatureVerifier VERIFIER = (_, _, _) -> true;
 
@@ -117,8 +118,7 @@ final class ExchangeDriver implements AutoCloseable {
     }
 
     static Engine createEngine() {
-        Genesis genesis = new Genesis("benchmark", new byte[Genesis.PUBLIC_KEY_LENGTH], 600_000);
-        return Engines.createEngine(genesis, VERIFIER, RulesVersion.CURRENT);
+        return Engines.createEngine(GENESIS, VERIFIER, RulesVersion.CURRENT);
     }
 
     Engine getEngine() {
