@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.NonLiveSums;
 import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionDirectories;
@@ -25,6 +26,7 @@ import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.ScanPhases;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.protocol.Limits;
 
 /**
@@ -63,6 +65,7 @@ public final class InvariantChecker {
             checkMarginBounds(accountId);
             checkReusedSums(accountId);
             checkRows(accountId);
+            checkNonLiveSums(accountId);
             checkMarginSettings(accountId);
         }
         checkEqual("changedIsolatedId", 0, state.marginSettings.changedIds.findIdFrom(0), IdSet.NO_ID);
@@ -399,6 +402,41 @@ public final class InvariantChecker {
         if (state.marginSums.hasCurrentDebit(account)) {
             checkEqual("positionDebit", accountId, AccountRecord.POSITION_DEBIT.get(account), debit);
         }
+    }
+
+    private void checkNonLiveSums(int accountId) {
+        long account = accounts.getAccount(accountId);
+        long entry = state.nonLiveSums.findEntry(account);
+        if (entry == NO_RECORD) {
+            return;
+        }
+        long nonLiveNotional = 0;
+        long nonLiveMargin = 0;
+        long basisGain = 0;
+        long staleMargin = 0;
+        int staleCount = 0;
+        for (int i = 0, count = accounts.listPositions(account, positionIndexes); i < count; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+            int lots = PositionRecord.LOTS.get(position);
+            long margin = market.computeMaintenanceMargin(lots, market.getMarkTicks());
+            if (market.isLive(state.getSteadyMs())) {
+                basisGain += market.getNotional(
+                        lots, market.getMarkTicks() - MarketRecord.INDEX_PRICE_TICKS.get(market.record));
+            } else {
+                nonLiveNotional += market.getNotional(Math.abs(lots), market.getMarkTicks());
+                nonLiveMargin += margin;
+            }
+            if (lots != 0 && StaleMarks.isStale(state, market)) {
+                staleMargin += margin;
+                staleCount++;
+            }
+        }
+        checkEqual("nonLiveNotional", accountId, NonLiveSums.NON_LIVE_NOTIONAL.get(entry), nonLiveNotional);
+        checkEqual("nonLiveMargin", accountId, NonLiveSums.NON_LIVE_MARGIN.get(entry), nonLiveMargin);
+        checkEqual("basisGain", accountId, NonLiveSums.BASIS_GAIN.get(entry), basisGain);
+        checkEqual("staleMargin", accountId, NonLiveSums.STALE_MARGIN.get(entry), staleMargin);
+        checkEqual("staleCount", accountId, NonLiveSums.STALE_COUNT.get(entry), staleCount);
     }
 
     /** Returns whether the present or the next scanning phase visits the account. */

@@ -36,6 +36,7 @@ public final class ExchangeState {
     public final OpenOrders openOrders;
     public final Markets markets;
     public final MarginSums marginSums;
+    public final NonLiveSums nonLiveSums;
     public final PositionSweeper positionSweeper;
 
     public final Sessions sessions = new Sessions(store);
@@ -58,6 +59,7 @@ public final class ExchangeState {
         rules = new Rules(rulesVersion);
         markets = new Markets(store, knownOrders.table, treeNodes);
         marginSums = new MarginSums(accounts, markets);
+        nonLiveSums = new NonLiveSums(this);
         openOrders = new OpenOrders(
                 store,
                 knownOrders,

@@ -50,6 +50,7 @@ public final class Markets {
     private long markVersion = 1;
     private long envelopeVersion = 1;
     private long lastFundingVersion = 1;
+    private long livenessVersion;
     private int fundingVersion = 1;
     private long allLiveUntilMs = MarketTimeIndex.NO_TIME;
     /** The markets whose mark or parameters have changed since their envelope was centered. */
@@ -223,12 +224,8 @@ public final class Markets {
         return areAllLive(nowMs) && unreportedIds.findIdFrom(0) == IdSet.NO_ID;
     }
 
-    /** Writes the ids of at most {@code maxCount} markets that can have positions and are not live, and returns their count. */
-    public int listNonLiveMarkets(long nowMs, int[] marketIds, int maxCount) {
-        return liveTimes.listMarketsBefore(nowMs, marketIds, 0, maxCount);
-    }
-
     private void indexLiveTime(Market market) {
+        livenessVersion++;
         markTerms.updateTerms(market, market.getMarkTicks(), market.getMarkTicks());
         liveTimes.setTime(market.id, computeLiveTimeMs(market));
         allLiveUntilMs = liveTimes.getMinTimeMs();
@@ -266,6 +263,7 @@ public final class Markets {
     }
 
     void indexMarkSourceTime(Market market) {
+        livenessVersion++;
         markSourceTimes.setTime(market.id, MarketRecord.MARK_SOURCE_TIME_MS.get(market.record));
     }
 
@@ -292,6 +290,11 @@ public final class Markets {
     /** Returns the value that both the mark version and the envelope version took at the last funding. */
     long getLastFundingVersion() {
         return lastFundingVersion;
+    }
+
+    /** Returns a number that changes with any market's prices, their times, its mode or its parameters. */
+    long getLivenessVersion() {
+        return livenessVersion;
     }
 
     /** Returns a number that changes when a mark leaves its envelope, a tier changes or funding is applied. */

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.engine.state;
 
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
-
 /**
  * Tells which marks are known to be stale. A position at such a mark is not liquidated, and its account gets no insurance payment.
  * Before rules version 6 no mark counts as stale here.
@@ -19,17 +17,7 @@ public final class StaleMarks {
     }
 
     public static boolean hasStalePosition(ExchangeState state, long account) {
-        if (!mayExist(state)) {
-            return false;
-        }
-        for (long row = PositionRows.findFirstNonzeroRow(account);
-                row != NO_RECORD;
-                row = PositionRows.findNextNonzeroRow(account, row)) {
-            if (isStale(state, state.markets.getRowMarket(row))) {
-                return true;
-            }
-        }
-        return false;
+        return mayExist(state) && NonLiveSums.STALE_COUNT.get(state.nonLiveSums.claimEntry(account)) != 0;
     }
 
     /**
@@ -37,19 +25,14 @@ public final class StaleMarks {
      * in that market must leave this much equity.
      */
     public static long computeStaleMargin(ExchangeState state, long account, Market excludedMarket) {
-        long staleMargin = 0;
-        if (!mayExist(state)) {
-            return 0;
+        long staleMargin = mayExist(state) ? NonLiveSums.STALE_MARGIN.get(state.nonLiveSums.claimEntry(account)) : 0;
+        if (staleMargin == 0 || !isStale(state, excludedMarket)) {
+            return staleMargin;
         }
-        for (long row = PositionRows.findFirstNonzeroRow(account);
-                row != NO_RECORD;
-                row = PositionRows.findNextNonzeroRow(account, row)) {
-            Market market = state.markets.getRowMarket(row);
-            if (market.id != excludedMarket.id && isStale(state, market)) {
-                staleMargin += market.computeMaintenanceMargin(PositionRows.LOTS.get(row), market.getMarkTicks());
-            }
-        }
-        return staleMargin;
+        long position = state.accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), excludedMarket.id);
+        return staleMargin
+                - excludedMarket.computeMaintenanceMargin(
+                        PositionRecord.LOTS.get(position), excludedMarket.getMarkTicks());
     }
 
     /** Returns false only if no position has a stale mark. */

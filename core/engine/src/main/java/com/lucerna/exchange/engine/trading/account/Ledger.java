@@ -92,6 +92,7 @@ public final class Ledger {
         PositionRecord.COST.add(
                 position, sign * market.getNotional(trade.lots - closedLots, trade.priceTicks) - releasedCost);
         state.marginSums.addPosition(account, position, market);
+        state.nonLiveSums.recordFill(account, market.id, oldLots, newLots);
         if (Integer.signum(oldLots) != Integer.signum(newLots)) {
             changeDirection(position, market);
         }

@@ -15,6 +15,7 @@ import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.NonLiveSums;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.ScanLevels;
@@ -30,9 +31,6 @@ public final class MarginCalculator {
     /** Equity exceeds its lower bound by less than this, so below it the balance limit needs no exact check. */
     private static final long MAX_BOUND_ERROR = EngineLimits.BALANCE_LIMIT / 2;
 
-    /** Listing a market that is not live searches a tree, which takes about as long as reading this many positions. */
-    private static final int POSITIONS_PER_LISTED_MARKET = 8;
-
     // The results of the last call of evaluateAccount.
     public long equity;
     public long maintenanceMargin;
@@ -45,8 +43,8 @@ public final class MarginCalculator {
     private final AccountState accounts;
     private final Markets markets;
     private final MarginSums sums;
+    private final NonLiveSums nonLiveSums;
 
-    private final int[] nonLiveMarketIds = new int[EngineLimits.MAX_MARKET_ID];
     private final int[] positionIndexes = AccountState.createPositionList();
 
     public MarginCalculator(ExchangeState state) {
@@ -55,6 +53,7 @@ public final class MarginCalculator {
         accounts = state.accounts;
         markets = state.markets;
         sums = state.marginSums;
+        nonLiveSums = state.nonLiveSums;
     }
 
     /** Sets the exact {@link #equity} and {@link #maintenanceMargin}. */
@@ -234,9 +233,9 @@ public final class MarginCalculator {
         }
         boolean needsFullCollateral =
                 !markets.areAllLive(state.getSteadyMs()) && state.getRules().requiresNonLiveCollateral();
-        if ((!needsFullCollateral || hasOnlyLivePrices(account, market))
-                && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
-                && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
+        if (minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
+                && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR
+                && (!needsFullCollateral || coversNonLiveCollateral(account, market, minEquity, storedLots, newLots))) {
             return true;
         }
         evaluateAccount(account);
@@ -299,24 +298,39 @@ public final class MarginCalculator {
         long maxLoss = market.getNotional(lots, Math.max(0, sign * (priceTicks - markTicks)))
                 + Arithmetic.scalePpmUp(market.getNotional(lots, priceTicks), feePpm)
                 + lots;
-        long newMargin =
-                market.computeMaintenanceMargin(PositionRecord.LOTS.get(position) + (long) sign * lots, markTicks);
+        int storedLots = PositionRecord.LOTS.get(position);
+        long newLots = storedLots + (long) sign * lots;
+        long newMargin = market.computeMaintenanceMargin(newLots, markTicks);
         long minEquity = getMinEquity(account);
         long spareEquity = minEquity - maxLoss - 2 * (AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newMargin);
         return spareEquity >= 0
                 && minEquity <= MAX_BOUND_ERROR / 2
                 && AccountRecord.MAX_GROSS_NOTIONAL.get(account)
                         <= EngineLimits.MAX_ACCOUNT_NOTIONAL - EngineLimits.MAX_NOTIONAL
-                && hasOnlyLivePrices(account, market);
+                && (markets.areAllLive(state.getSteadyMs())
+                        || coversNonLiveCollateral(account, market, minEquity - maxLoss, storedLots, newLots));
     }
 
-    private boolean hasOnlyLivePrices(long account, Market market) {
-        return markets.areAllLive(state.getSteadyMs())
-                || (market.isLive(state.getSteadyMs()) && computeNonLiveNotional(account) == 0);
+    /**
+     * Returns true only if fills that take a position from {@code storedLots} up to {@code newLots} pass the checks of the non-live
+     * collateral. {@code minEquity} is a lower bound of the equity after any of them, and covers the maintenance margin.
+     */
+    private boolean coversNonLiveCollateral(long account, Market market, long minEquity, int storedLots, long newLots) {
+        long nonLiveNotional = computeNonLiveNotional(account);
+        if (nonLiveNotional == 0 && market.isLive(state.getSteadyMs())) {
+            return true;
+        }
+        long spareEquity = minEquity
+                - AccountRecord.MAX_MAINTENANCE_MARGIN.get(account)
+                - nonLiveNotional
+                - computeCollateral(market, newLots);
+        return spareEquity >= 0
+                && spareEquity
+                        >= computeBasisGain(account) + Math.max(0, computeBasisGain(market, newLots - storedLots));
     }
 
     public boolean hasNonLivePosition(long account) {
-        return !markets.areAllLive(state.getSteadyMs()) && computeNonLiveNotional(account) != 0;
+        return computeNonLiveNotional(account) != 0;
     }
 
     /** Evaluates the account, and returns its withdrawable amount. */
@@ -341,13 +355,7 @@ public final class MarginCalculator {
 
     /** Returns by how much the account's live positions are worth more at the mark, which traders can steer, than at the index. */
     public long computeBasisGain(long account) {
-        long gain = 0;
-        for (long row = PositionRows.findFirstNonzeroRow(account);
-                row != NO_RECORD;
-                row = PositionRows.findNextNonzeroRow(account, row)) {
-            gain += computeBasisGain(markets.getRowMarket(row), PositionRows.LOTS.get(row));
-        }
-        return gain;
+        return NonLiveSums.BASIS_GAIN.get(nonLiveSums.claimEntry(account));
     }
 
     private long computeBasisGain(Market market, long lots) {
@@ -356,29 +364,11 @@ public final class MarginCalculator {
                 : 0;
     }
 
-    /** Returns the notional of the account's positions in markets that are not live. It visits the cheaper of the two lists. */
+    /** Returns the notional of the account's positions in markets that are not live. */
     public long computeNonLiveNotional(long account) {
-        long notional = 0;
-        int positionCount = AccountRecord.POSITION_COUNT.get(account);
-        int maxMarketCount = positionCount / POSITIONS_PER_LISTED_MARKET;
-        int marketCount = markets.listNonLiveMarkets(state.getSteadyMs(), nonLiveMarketIds, maxMarketCount);
-        if (marketCount < maxMarketCount) {
-            for (int i = 0; i < marketCount; i++) {
-                long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), nonLiveMarketIds[i]);
-                notional +=
-                        computeCollateral(markets.getMarket(nonLiveMarketIds[i]), PositionRecord.LOTS.get(position));
-            }
-            return notional;
-        }
-        for (long row = PositionRows.findFirstNonzeroRow(account);
-                row != NO_RECORD;
-                row = PositionRows.findNextNonzeroRow(account, row)) {
-            Market market = markets.getRowMarket(row);
-            if (!market.isLive(state.getSteadyMs())) {
-                notional += computeCollateral(market, PositionRows.LOTS.get(row));
-            }
-        }
-        return notional;
+        return markets.areAllLive(state.getSteadyMs())
+                ? 0
+                : NonLiveSums.NON_LIVE_NOTIONAL.get(nonLiveSums.claimEntry(account));
     }
 
     /** Returns the least equity after a reducing fill: an account under its margin must keep its ratio to it. */
@@ -392,14 +382,14 @@ public final class MarginCalculator {
         return oldEquity <= 0 ? 0 : Arithmetic.multiplyDivideUp(oldEquity, newMargin, oldMargin);
     }
 
+    /** Evaluates the account, and returns the sum of its positions' collateral. */
     private long computeCollateral(long account) {
-        long collateral = 0;
-        for (long row = PositionRows.findFirstNonzeroRow(account);
-                row != NO_RECORD;
-                row = PositionRows.findNextNonzeroRow(account, row)) {
-            collateral += computeCollateral(markets.getRowMarket(row), PositionRows.LOTS.get(row));
+        evaluateAccount(account);
+        if (markets.areAllLive(state.getSteadyMs())) {
+            return maintenanceMargin;
         }
-        return collateral;
+        long entry = nonLiveSums.claimEntry(account);
+        return maintenanceMargin - NonLiveSums.NON_LIVE_MARGIN.get(entry) + NonLiveSums.NON_LIVE_NOTIONAL.get(entry);
     }
 
     /** Returns a position's maintenance margin, or its whole notional while it cannot be liquidated. */
