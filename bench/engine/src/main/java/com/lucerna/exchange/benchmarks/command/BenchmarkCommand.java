@@ -6,6 +6,7 @@ import com.lucerna.exchange.benchmarks.engine.ClusterLog;
 import com.lucerna.exchange.benchmarks.engine.DeterminismRun;
 import com.lucerna.exchange.benchmarks.engine.EngineBenchmark;
 import com.lucerna.exchange.benchmarks.engine.EngineRunner;
+import com.lucerna.exchange.benchmarks.engine.Feature;
 import com.lucerna.exchange.benchmarks.engine.RiskFeatureBenchmark;
 import com.lucerna.exchange.benchmarks.engine.StressBenchmark;
 import com.lucerna.exchange.config.Subcommand;
@@ -15,9 +16,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,8 +56,12 @@ public final class BenchmarkCommand implements Subcommand {
         @Option(names = "--batch-size", description = "Commands in a batch (default: 256).")
         int batchSize = 256;
 
-        @Option(names = "--client-order-ids", description = "Gives each order a client order id; not exchange-core.")
-        boolean hasClientOrderIds;
+        @Option(
+                names = "--features",
+                split = ",",
+                paramLabel = "FEATURE",
+                description = "Any of ${COMPLETION-CANDIDATES}; not exchange-core.")
+        Set<Feature> features = EnumSet.noneOf(Feature.class);
 
         EngineBenchmark.Settings createSettings(long seed) {
             EngineBenchmark.Mix mix;
@@ -70,7 +77,7 @@ public final class BenchmarkCommand implements Subcommand {
                 throw new UserInputException("--batch-size=" + batchSize + " is outside [1, " + MAX_BATCH_SIZE + "]");
             }
             long orderCount = restingOrderCount == null ? mix.getDefaultRestingOrderCount() : restingOrderCount;
-            return new EngineBenchmark.Settings(mix, seed, orderCount, commandCount, batchSize, hasClientOrderIds);
+            return new EngineBenchmark.Settings(mix, seed, orderCount, commandCount, batchSize, features);
         }
     }
 

@@ -5,7 +5,9 @@ import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.factory.Engines;
 import java.io.PrintWriter;
+import java.util.EnumSet;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -36,17 +38,20 @@ public final class EngineBenchmark {
         }
     }
 
-    /** What to generate; {@code hasClientOrderIds} applies to all mixes but exchange-core. */
+    /** What to generate; {@code features} apply to all mixes but exchange-core. */
     public record Settings(
-            Mix mix, long seed, long restingOrderCount, long commandCount, int batchSize, boolean hasClientOrderIds) {
+            Mix mix, long seed, long restingOrderCount, long commandCount, int batchSize, Set<Feature> features) {
         RecordedRun recordRun(PrintWriter out) {
 
             Function<ExchangeDriver, Workload> workloadFactory = driver -> switch (mix) {
                 case EXCHANGE_CORE -> new ExchangeCoreWorkload(driver, seed, restingOrderCount);
-                case QUOTING ->
-                    new QuotingWorkload(
-                            driver, new ReferenceWorkload(driver, seed, restingOrderCount, mix, true), seed);
-                default -> new ReferenceWorkload(driver, seed, restingOrderCount, mix, hasClientOrderIds);
+                case QUOTING -> {
+                    Set<Feature> quotingFeatures = EnumSet.of(Feature.CLIENT_ORDER_IDS);
+                    quotingFeatures.addAll(features);
+                    yield new QuotingWorkload(
+                            driver, new ReferenceWorkload(driver, seed, restingOrderCount, mix, quotingFeatures), seed);
+                }
+                default -> new ReferenceWorkload(driver, seed, restingOrderCount, mix, features);
             };
             out.println(this);
             Engines.warmUpCompiler();

@@ -15,8 +15,10 @@ import com.lucerna.exchange.protocol.sbe.AdministerEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -39,9 +41,13 @@ import com.lucerna.exchange.protocol.sbe.SetQuoteProtectionEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -75,6 +81,8 @@ final class ExchangeDriver implements AutoCloseable {
     private static final class Session {
         int sessionId;
         int connectionId;
+        int slot;
+        long connectionNumber;
         long nextSequence = 1;
         long lastPosition;
         int unconfirmedCount;
@@ -107,13 +115,13 @@ final class ExchangeDriver implements AutoCloseable {
     /** Creates a driver that records every batch in {@code log}, unless it is null. */
     ExchangeDriver(@Nullable BatchLog log) {
         this.log = log;
-        logIn(Limits.ADMIN_KEY_ID);
+        logIn(Limits.ADMIN_KEY_ID, /* slot= */ 0);
         executeBatch();
         createAccount(ORACLE_ID, 0);
         IssueKeyEncoder key = adminCommands.begin(new IssueKeyEncoder());
         key.keyId(ORACLE_ID).accountId(ORACLE_ID).scopes().oracle(true);
         adminCommands.end(key);
-        logIn(ORACLE_ID);
+        logIn(ORACLE_ID, /* slot= */ 0);
         executeBatch();
     }
 
@@ -158,6 +166,11 @@ final class ExchangeDriver implements AutoCloseable {
 
     /** Lists a market in which one lot at {@code priceTicks} is worth about 10 units of the quote currency. */
     void listMarket(int marketId, long priceTicks, int maxLeverage) {
+        listMarket(marketId, priceTicks, maxLeverage, /* tierCount= */ 1);
+    }
+
+    /** Each further tier starts at ten times the notional of the previous one, and adds a tenth of the first margin rate. */
+    void listMarket(int marketId, long priceTicks, int maxLeverage, int tierCount) {
         SetMarketEncoder market = adminCommands.begin(new SetMarketEncoder());
         market.marketId(marketId)
                 .symbol("M" + marketId)
@@ -174,7 +187,12 @@ final class ExchangeDriver implements AutoCloseable {
                 .impactNotional(10_000 * CASH_UNIT)
                 .maxOrderLots(1_000_000)
                 .maxPositionLots(100_000_000);
-        market.tiersCount(1).next().minNotional(0).initialMarginPpm(1_000_000 / maxLeverage);
+        SetMarketEncoder.TiersEncoder tiers = market.tiersCount(tierCount);
+        for (int tier = 0; tier < tierCount; tier++) {
+            tiers.next()
+                    .minNotional(tier == 0 ? 0 : 1_000 * CASH_UNIT * Math.powExact(10L, tier))
+                    .initialMarginPpm(1_000_000 / maxLeverage * (10 + tier) / 10);
+        }
         adminCommands.end(market);
         // The only source applies a price gap in one report.
         adminCommands.end(adminCommands
@@ -186,21 +204,28 @@ final class ExchangeDriver implements AutoCloseable {
     /** Creates an account with a logged-in session and {@code cash}. It is usable after the next batch. */
     void createTrader(int accountId, long cash) {
         createAccount(accountId, cash);
+        createSession(accountId, accountId, /* slot= */ 0);
+    }
+
+    /** Issues a key, and logs in with it. */
+    void createSession(int keyId, int accountId, int slot) {
         IssueKeyEncoder key = adminCommands.begin(new IssueKeyEncoder());
-        key.keyId(accountId)
+        key.keyId(keyId)
                 .accountId(accountId)
                 .scopes()
                 .read(true)
                 .trade(true)
-                .withdraw(true);
+                .withdraw(true)
+                .risk(true)
+                .manage(true);
         adminCommands.end(key);
-        logIn(accountId);
+        logIn(keyId, slot);
         if (inputs.getLength() > MAX_SETUP_BATCH_BYTES) {
             executeBatch();
         }
     }
 
-    private void createAccount(int accountId, long cash) {
+    void createAccount(int accountId, long cash) {
         adminCommands.end(adminCommands
                 .begin(new SetAccountEncoder())
                 .accountId(accountId)
@@ -217,21 +242,51 @@ final class ExchangeDriver implements AutoCloseable {
                 .amount(amount));
     }
 
-    private void logIn(int keyId) {
+    private void logIn(int keyId, int slot) {
         flushAdminCommands();
         flushCommands();
+        Session session = sessionByKeyId.computeIfAbsent(keyId, (int _) -> new Session());
+        session.slot = slot;
         inputs.end(inputs.begin(new LoginInputEncoder())
                 .keyId(keyId)
-                .connectionNumber(1)
+                .slot(slot)
+                .connectionNumber(++session.connectionNumber)
                 .loginId(keyId));
     }
 
-    /** Reports the index prices of the markets from 1 to {@code marketCount}. */
-    void reportPrices(int marketCount, IntToLongFunction priceByMarketId) {
+    /** Ends the key's connection, and logs in again. The key stays usable in this batch. */
+    void reconnectSession(int keyId) {
+        flushCommands();
+        Session session = Objects.requireNonNull(sessionByKeyId.get(keyId));
+        inputs.end(inputs.begin(new DisconnectInputEncoder())
+                .sessionId(session.sessionId)
+                .connectionId(session.connectionId++)
+                .isCleanLogout(Flag.YES));
+        logIn(keyId, session.slot);
+    }
+
+    /** Adds a command of the set-up. If the key's login is pending, it first ends the batch. */
+    <T extends MessageEncoderFlyweight> void sendCommand(int keyId, T encoder, Consumer<T> fieldWriter) {
+        if (Objects.requireNonNull(sessionByKeyId.get(keyId)).sessionId == 0
+                || inputs.getLength() > MAX_SETUP_BATCH_BYTES) {
+            executeBatch();
+        }
+        fieldWriter.accept(beginCommand(keyId, encoder));
+        commands.end(encoder);
+    }
+
+    <T extends MessageEncoderFlyweight> void administer(T encoder, Consumer<T> fieldWriter) {
+        fieldWriter.accept(adminCommands.begin(encoder));
+        adminCommands.end(encoder);
+        flushAdminCommands();
+    }
+
+    /** Reports the index prices of the markets from {@code firstMarketId} to {@code lastMarketId}. */
+    void reportPrices(int firstMarketId, int lastMarketId, IntToLongFunction priceByMarketId) {
         flushAdminCommands();
         ReportPricesEncoder report = beginCommand(ORACLE_ID, new ReportPricesEncoder());
-        ReportPricesEncoder.PricesEncoder prices = report.pricesCount(marketCount);
-        for (int marketId = 1; marketId <= marketCount; marketId++) {
+        ReportPricesEncoder.PricesEncoder prices = report.pricesCount(lastMarketId - firstMarketId + 1);
+        for (int marketId = firstMarketId; marketId <= lastMarketId; marketId++) {
             prices.next().marketId(marketId).priceTicks(priceByMarketId.applyAsLong(marketId));
         }
         commands.end(report);
@@ -248,6 +303,19 @@ final class ExchangeDriver implements AutoCloseable {
                 .postOnly(order.isPostOnly)
                 .reduceOnly(order.isReduceOnly);
         commands.end(placeOrder.clientOrderId(order.clientOrderId));
+    }
+
+    /** Places a resting order that expires after a day. */
+    void placeExpiringOrder(int accountId, OrderTicket order) {
+        PlaceConditionalOrderEncoder command = beginCommand(accountId, new PlaceConditionalOrderEncoder())
+                .marketId(order.marketId)
+                .side(order.isBuy ? Side.BUY : Side.SELL)
+                .timeInForce(TimeInForce.GTD)
+                .priceTicks(order.priceTicks)
+                .quantityLots(order.lots)
+                .expireTimeMs(getTimeMs() + TimeUnit.DAYS.toMillis(1));
+        command.flags().postOnly(order.isPostOnly);
+        commands.end(command.clientOrderId(order.clientOrderId));
     }
 
     /** Places an order that waits until the mark has moved against it, as far as its price. */
@@ -296,13 +364,22 @@ final class ExchangeDriver implements AutoCloseable {
     }
 
     void cancelOrder(int accountId, long orderId) {
-        commands.end(beginCommand(accountId, cancelOrder).orderId(orderId).clientOrderId(""));
+        cancelOrder(accountId, orderId, "");
+    }
+
+    /** With an {@code orderId} of 0, {@code clientOrderId} selects the order. */
+    void cancelOrder(int accountId, long orderId, String clientOrderId) {
+        commands.end(beginCommand(accountId, cancelOrder).orderId(orderId).clientOrderId(clientOrderId));
     }
 
     /** Amends an order; a {@code priceTicks} or {@code lots} of 0 keeps the present value. */
     void amendOrder(int accountId, long orderId, long priceTicks, long lots) {
+        amendOrder(accountId, orderId, "", priceTicks, lots);
+    }
+
+    void amendOrder(int accountId, long orderId, String clientOrderId, long priceTicks, long lots) {
         beginCommand(accountId, amendOrder).orderId(orderId).priceTicks(priceTicks);
-        commands.end(amendOrder.quantityLots(lots).clientOrderId(""));
+        commands.end(amendOrder.quantityLots(lots).clientOrderId(clientOrderId));
     }
 
     void cancelAllOrders(int accountId) {
@@ -388,10 +465,9 @@ final class ExchangeDriver implements AutoCloseable {
                 if (login.status() != LoginStatus.ACCEPTED) {
                     throw new IllegalStateException("the login failed: " + login + " results=" + countByResultCode);
                 }
-                Session session = new Session();
+                Session session = Objects.requireNonNull(sessionByKeyId.get((int) login.loginId()));
                 session.sessionId = login.sessionId();
                 session.connectionId = login.connectionId();
-                sessionByKeyId.put((int) login.loginId(), session);
             }
             case RequestsIgnoredOutputDecoder.TEMPLATE_ID ->
                 throw new IllegalStateException("the engine ignored requests at position=" + position);

@@ -11,7 +11,10 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Set;
 import java.util.SplittableRandom;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * An approximation of the reference load: 300 makers, 40,000 traders, 55,000 leveraged accounts, and its books, skews
@@ -25,6 +28,7 @@ final class ReferenceWorkload extends Workload {
     private static final int FIRST_TRADER_ID = FIRST_ACCOUNT_ID + MAKER_COUNT;
     private static final int RECENT_WINDOW_SIZE = 32;
     private static final int MARKET_TAG_BITS = 8;
+    private static final String CLIENT_ID_PREFIX = "client-order-";
     /** Histograms as rows of {upper bound in basis points, cumulative percent}. */
     private static final int[][] DEPTH_BPS = {{20, 3}, {200, 30}, {1000, 70}, {4000, 100}};
 
@@ -42,7 +46,12 @@ final class ReferenceWorkload extends Workload {
     private final int coldPercent;
     private final boolean isAtMarginLimit;
     private final int hotPercent;
+    private final Set<Feature> features;
+    private final FeatureSetup featureSetup;
     private final boolean hasClientOrderIds;
+    /** With {@link Feature#TARGET_BY_CLIENT_ID}, for each order id the number in its client order id. */
+    private final Long2LongHashMap clientNumberByOrderId = new Long2LongHashMap(/* missingValue= */ 0);
+
     private final ZipfSampler bookMarkets = new ZipfSampler(MARKET_COUNT, 0.8);
     private final ZipfSampler flowMarkets = new ZipfSampler(MARKET_COUNT, 1.1);
     private final ZipfSampler makers = new ZipfSampler(MAKER_COUNT, 1.0);
@@ -57,18 +66,17 @@ final class ReferenceWorkload extends Workload {
     private int indexShiftBps;
 
     ReferenceWorkload(
-            ExchangeDriver driver,
-            long seed,
-            long restingOrderCount,
-            EngineBenchmark.Mix mix,
-            boolean hasClientOrderIds) {
+            ExchangeDriver driver, long seed, long restingOrderCount, EngineBenchmark.Mix mix, Set<Feature> features) {
         super(driver);
         random = new SplittableRandom(seed);
         this.restingOrderCount = restingOrderCount;
         coldPercent = mix == EngineBenchmark.Mix.SCATTERED ? 100 : 12;
         isAtMarginLimit = mix == EngineBenchmark.Mix.MARGIN_LIMIT || mix == EngineBenchmark.Mix.HOT_MARKET;
         hotPercent = mix == EngineBenchmark.Mix.HOT_MARKET ? 70 : 0;
-        this.hasClientOrderIds = hasClientOrderIds;
+        this.features = features;
+        featureSetup = new FeatureSetup(driver, features);
+        hasClientOrderIds = !Collections.disjoint(
+                features, Set.of(Feature.CLIENT_ORDER_IDS, Feature.TARGET_BY_CLIENT_ID, Feature.WEB_ORDERS));
         Arrays.setAll(preloadedByAccountId, _ -> new OrderPool());
     }
 
@@ -76,15 +84,23 @@ final class ReferenceWorkload extends Workload {
     void setUp() {
         driver.setOrderListener(this::trackOrder);
         for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
-            driver.listMarket(marketId, getStartPrice(marketId), marketId <= 10 ? 25 : 10);
+            driver.listMarket(
+                    marketId,
+                    getStartPrice(marketId),
+                    marketId <= 10 ? 25 : 10,
+                    features.contains(Feature.MARGIN_TIERS) ? 4 : 1);
         }
         reportPrices();
+        featureSetup.beginSetUp();
         driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, AMPLE_CASH);
         for (int accountId = FIRST_ACCOUNT_ID; accountId < nextAccountId; accountId++) {
             if (isAtMarginLimit && accountId >= FIRST_TRADER_ID) {
                 openPositions(accountId, sampleChoice(LIMIT_POSITION_COUNTS), 9, random.nextBoolean(), MARKET_COUNT);
             } else {
-                driver.createTrader(accountId, accountId < FIRST_TRADER_ID ? 100 * AMPLE_CASH : AMPLE_CASH);
+                featureSetup.createSender(
+                        accountId,
+                        accountId < FIRST_TRADER_ID ? 100 * AMPLE_CASH : AMPLE_CASH,
+                        accountId < FIRST_TRADER_ID);
             }
         }
         driver.executeBatch();
@@ -99,7 +115,9 @@ final class ReferenceWorkload extends Workload {
             placeOrder(accountId, ticket.setLimitOrder(marketId, isBuy, priceTicks, sampleLots(), TimeInForce.GTC));
             executeBatchIfFull();
         }
+        featureSetup.finishSetUp();
         drainPendingWork();
+        hasSeparateReports = features.contains(Feature.SEPARATE_REPORTS);
         isPreloading = false;
     }
 
@@ -117,7 +135,12 @@ final class ReferenceWorkload extends Workload {
 
     private void openPositions(int accountId, int positionCount, int leverage, boolean isLong, int maxMarketId) {
         long lots = (long) Math.ceil(200 * Math.exp(1.5 * random.nextGaussian()));
-        driver.createTrader(accountId, positionCount * lots * 10 * CASH_UNIT / leverage);
+        long cash = positionCount * lots * 10 * CASH_UNIT / leverage;
+        if (accountId < FIRST_TRADER_ID + TRADER_COUNT) {
+            featureSetup.createSender(accountId, cash, /* isMaker= */ false);
+        } else {
+            driver.createTrader(accountId, cash);
+        }
         driver.executeBatch();
         int firstMarketIndex = bookMarkets.sampleIndex(random);
         for (int i = 0; i < positionCount; i++) {
@@ -157,6 +180,9 @@ final class ReferenceWorkload extends Workload {
                     accountId,
                     hotPercent > 0 && random.nextInt(100) < hotPercent ? 1 : 1 + flowMarkets.sampleIndex(random));
         }
+        if (features.contains(Feature.RECONNECTS) && random.nextInt(10) == 0) {
+            driver.reconnectSession(FIRST_TRADER_ID + random.nextInt(TRADER_COUNT));
+        }
     }
 
     private void addCommand(int accountId, int marketId) {
@@ -178,7 +204,8 @@ final class ReferenceWorkload extends Workload {
         } else if (kindPercentile < 80) {
             lastCancelledId = OrderPool.getOrderId(order);
             closedIds.set(Math.toIntExact(lastCancelledId));
-            driver.cancelOrder(accountId, lastCancelledId);
+            String clientOrderId = findClientOrderId(lastCancelledId);
+            driver.cancelOrder(accountId, clientOrderId.isEmpty() ? lastCancelledId : 0, clientOrderId);
         } else {
             amendOrder(accountId, order);
         }
@@ -187,13 +214,23 @@ final class ReferenceWorkload extends Workload {
     private void amendOrder(int accountId, long order) {
         int marketId = OrderPool.getTag(order) & ((1 << MARKET_TAG_BITS) - 1);
         int lots = OrderPool.getTag(order) >>> MARKET_TAG_BITS;
-        long orderId = OrderPool.getOrderId(order);
+        String clientOrderId = findClientOrderId(OrderPool.getOrderId(order));
+        long orderId = clientOrderId.isEmpty() ? OrderPool.getOrderId(order) : 0;
         int percentile = random.nextInt(100);
         if (percentile < 70) {
             driver.amendOrder(
-                    accountId, orderId, samplePassivePrice(marketId, OrderPool.isBuy(order), DISTANCE_BPS), 0);
+                    accountId,
+                    orderId,
+                    clientOrderId,
+                    samplePassivePrice(marketId, OrderPool.isBuy(order), DISTANCE_BPS),
+                    0);
         } else {
-            driver.amendOrder(accountId, orderId, 0, percentile < 90 ? Math.max(1, lots / 2) : lots + sampleLots());
+            driver.amendOrder(
+                    accountId,
+                    orderId,
+                    clientOrderId,
+                    0,
+                    percentile < 90 ? Math.max(1, lots / 2) : lots + sampleLots());
         }
     }
 
@@ -214,12 +251,23 @@ final class ReferenceWorkload extends Workload {
 
     private void placeOrder(int accountId, OrderTicket order) {
         if (hasClientOrderIds) {
-            order.clientOrderId = "client-order-" + ++clientOrderCount;
+            order.clientOrderId = CLIENT_ID_PREFIX + ++clientOrderCount;
         }
-        driver.placeOrder(accountId, order);
+        if (features.contains(Feature.EXPIRY) && order.timeInForce == TimeInForce.GTC) {
+            driver.placeExpiringOrder(accountId, order);
+        } else {
+            driver.placeOrder(accountId, order);
+        }
     }
 
-    private void trackOrder(int accountId, OrderEventDecoder event) {
+    /** Returns the client order id by which a command selects the order, or an empty text. */
+    private String findClientOrderId(long orderId) {
+        long number = clientNumberByOrderId.get(orderId);
+        return number == 0 ? "" : CLIENT_ID_PREFIX + number;
+    }
+
+    private void trackOrder(int eventAccountId, OrderEventDecoder event) {
+        int accountId = FeatureSetup.getSenderId(eventAccountId);
         if (event.status() != OrderStatus.OPEN) {
             closedIds.set(Math.toIntExact(event.orderId()));
         } else if (event.reason() == OrderReason.PLACED && accountId < preloadedByAccountId.length) {
@@ -227,6 +275,10 @@ final class ReferenceWorkload extends Workload {
                     isPreloading ? preloadedByAccountId[accountId] : getRecentPool(accountId, event.marketId());
             int tag = (int) event.quantityLots() << MARKET_TAG_BITS | event.marketId();
             pool.addOrder(event.orderId(), tag, event.side() == Side.BUY);
+            if (features.contains(Feature.TARGET_BY_CLIENT_ID) && event.clientOrderIdLength() > 0) {
+                clientNumberByOrderId.put(
+                        event.orderId(), Long.parseLong(event.clientOrderId().substring(CLIENT_ID_PREFIX.length())));
+            }
         }
     }
 

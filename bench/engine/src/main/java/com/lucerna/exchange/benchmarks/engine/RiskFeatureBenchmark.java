@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.factory.Engines;
 import java.io.PrintWriter;
+import java.util.Set;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -84,7 +85,7 @@ public final class RiskFeatureBenchmark {
         return RecordedRun.recordRun(
                 driver -> new RiskFeatureWorkload(
                         driver,
-                        new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, false),
+                        new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, Set.of()),
                         seed,
                         hasRiskFeatures),
                 COMMAND_COUNT,

@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import java.io.PrintWriter;
+import java.util.Set;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -25,7 +26,7 @@ public final class StressBenchmark {
         try (ExchangeDriver driver = new ExchangeDriver(null)) {
             MemoryMaintainer.runMaintained(driver.getEngine(), () -> {
                 ReferenceWorkload workload =
-                        new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, false);
+                        new ReferenceWorkload(driver, seed, restingOrderCount, EngineBenchmark.Mix.REFERENCE, Set.of());
                 workload.setUp();
                 workload.createLeveragedAccounts(otherCount);
                 for (int i = 0; i < breachCount; i++) {

@@ -10,7 +10,11 @@ abstract class Workload {
 
     final ExchangeDriver driver;
     final OrderTicket ticket = new OrderTicket();
+    /** Whether each report after the first has one market. */
+    boolean hasSeparateReports;
+
     private long nextReportTimeMs;
+    private int reportedMarketId;
 
     Workload(ExchangeDriver driver) {
         this.driver = driver;
@@ -39,7 +43,7 @@ abstract class Workload {
     final void reportPrices() {
         nextReportTimeMs = driver.getTimeMs() + ORACLE_INTERVAL_MS;
         advancePrices();
-        driver.reportPrices(MARKET_COUNT, this::sampleIndexPrice);
+        driver.reportPrices(1, MARKET_COUNT, this::sampleIndexPrice);
     }
 
     /** Ends the batch of a preload once it is large. */
@@ -57,8 +61,18 @@ abstract class Workload {
     }
 
     private void reportPricesIfDue() {
-        if (driver.getTimeMs() >= nextReportTimeMs) {
-            reportPrices();
+        if (driver.getTimeMs() < nextReportTimeMs) {
+            return;
         }
+        if (!hasSeparateReports) {
+            reportPrices();
+            return;
+        }
+        nextReportTimeMs = driver.getTimeMs() + ORACLE_INTERVAL_MS / MARKET_COUNT;
+        reportedMarketId = reportedMarketId % MARKET_COUNT + 1;
+        if (reportedMarketId == 1) {
+            advancePrices();
+        }
+        driver.reportPrices(reportedMarketId, reportedMarketId, this::sampleIndexPrice);
     }
 }
