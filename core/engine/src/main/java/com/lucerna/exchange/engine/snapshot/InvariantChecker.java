@@ -365,7 +365,7 @@ public final class InvariantChecker {
 
     private void checkRows(int accountId) {
         long account = accounts.getAccount(accountId);
-        boolean hasReservedLots = MarginSums.hasInitialMargin(account);
+        boolean hasExposures = MarginSums.hasExposureRows(account);
         int previousMarketId = 0;
         long unlistedLots = 0;
         for (long row = PositionRows.getFirstRow(account);
@@ -376,19 +376,23 @@ public final class InvariantChecker {
             previousMarketId = PositionRows.MARKET_ID.get(row);
             checkEqual("rowMarketId", accountId, previousMarketId, PositionRecord.MARKET_ID.get(position));
             checkEqual("rowLots", accountId, PositionRows.LOTS.get(row), PositionRecord.LOTS.get(position));
-            checkTrue("isRowUsed", accountId, (PositionRows.LOTS.get(row) | PositionRows.RESERVED_LOTS.get(row)) != 0);
-            if (hasReservedLots) {
+            checkTrue("isRowUsed", accountId, (PositionRows.LOTS.get(row) | PositionRows.EXPOSURE_LOTS.get(row)) != 0);
+            checkTrue(
+                    "isExposureCleared",
+                    accountId,
+                    MarginSums.isExact(account) || PositionRows.EXPOSURE_LOTS.get(row) == 0);
+            if (hasExposures) {
                 checkEqual(
                         "rowLeverage",
                         accountId,
                         PositionRows.LEVERAGE.get(row),
                         state.marginSettings.getLeverage(position));
                 checkEqual(
-                        "rowReservedLots",
+                        "rowExposureLots",
                         accountId,
-                        PositionRows.RESERVED_LOTS.get(row),
+                        PositionRows.EXPOSURE_LOTS.get(row),
                         PositionRecord.RESERVED_LOTS.get(position));
-                unlistedLots -= PositionRows.RESERVED_LOTS.get(row);
+                unlistedLots -= PositionRows.EXPOSURE_LOTS.get(row);
             }
         }
         long debit = 0;
@@ -396,7 +400,7 @@ public final class InvariantChecker {
             long position = accounts.getPositionAt(positionIndexes[i]);
             Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
             debit += PositionRecord.COST.get(position) + market.computeFundingPayment(position);
-            unlistedLots += hasReservedLots ? PositionRecord.RESERVED_LOTS.get(position) : 0;
+            unlistedLots += hasExposures ? PositionRecord.RESERVED_LOTS.get(position) : 0;
         }
         checkEqual("reservedLotsWithoutRow", accountId, unlistedLots, 0);
         if (state.marginSums.hasCurrentDebit(account)) {

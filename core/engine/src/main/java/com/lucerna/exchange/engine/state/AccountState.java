@@ -293,15 +293,15 @@ public final class AccountState {
         return row == NO_RECORD ? NO_MARKET : PositionRows.MARKET_ID.get(row);
     }
 
-    /** Copies the position's lots to its row, and returns that. Only {@link MarginSums} and a restore call it. */
-    public long updateRowLots(long account, long position) {
+    /** Copies the position's lots to its row. Only {@link MarginSums} and a restore call it. */
+    public void updateRowLots(long account, long position) {
         long row = PositionRows.claimHintedRow(account, position);
         int lots = PositionRecord.LOTS.get(position);
         int countChange = (lots == 0 ? 0 : 1) - (PositionRows.LOTS.get(row) == 0 ? 0 : 1);
         PositionRows.LOTS.set(row, lots);
         AccountRecord.POSITION_COUNT.add(account, countChange);
         nonzeroPositionCount += countChange;
-        return row;
+        PositionRows.removeRowIfEmpty(account, row);
     }
 
     public int getNonzeroPositionCount() {

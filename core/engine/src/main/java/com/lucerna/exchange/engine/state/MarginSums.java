@@ -18,9 +18,6 @@ public final class MarginSums {
     private static final int HAS_INITIAL_MARGIN = 2;
     private static final int FLAG_COUNT = 2;
 
-    /** With more rows an account is probably a maker, whose orders rarely change a row while its bounds are current. */
-    private static final int MAX_SPECULATIVE_ROW_COUNT = 32;
-
     public MarginWaivers waivers = MarginWaivers.NONE;
 
     private final AccountState accounts;
@@ -38,11 +35,18 @@ public final class MarginSums {
     }
 
     /**
-     * Returns whether the sums include the initial margin, which only orders need. Each row then has its leverage, and reserved lots that
-     * cover the position's exposure. For exact sums they equal it. This outlasts a change of the marks.
+     * Returns whether the sums include the initial margin, which only orders need. Each position's reserved lots then cover its exposure.
      */
     public static boolean hasInitialMargin(long account) {
         return (AccountRecord.SUMS_STAMP.get(account) & HAS_INITIAL_MARGIN) != 0;
+    }
+
+    /**
+     * Returns whether each position with exposure has a row with its leverage, and has reserved exactly that exposure. This outlasts a change
+     * of the marks. Bounds are summed so rarely that their orders leave the rows alone.
+     */
+    public static boolean hasExposureRows(long account) {
+        return isExact(account) && hasInitialMargin(account);
     }
 
     public static long getMinEquity(long account) {
@@ -76,18 +80,21 @@ public final class MarginSums {
     /** Returns the initial margin of current sums, or its bound. {@code positionIndexes} is scratch space. */
     public long claimInitialMargin(long account, int[] positionIndexes) {
         if (!hasInitialMargin(account)) {
-            rebuildRows(account, positionIndexes);
             AccountRecord.SUMS_STAMP.add(account, HAS_INITIAL_MARGIN);
-            sumRows(account);
+            int positionCount = accounts.listPositions(account, positionIndexes);
+            if (isExact(account)) {
+                rebuildRows(account, positionIndexes, positionCount);
+                sumRows(account);
+            } else {
+                sumInitialMarginBound(account, positionIndexes, positionCount);
+            }
         }
         return AccountRecord.MAX_INITIAL_MARGIN.get(account);
     }
 
-    /** Starts loading the rows if the account's next order or fill will probably read them. It reads both cache lines of the account. */
+    /** Starts loading the rows if the account's next order will probably read them. It reads both cache lines of the account. */
     public void prefetchRows(long account) {
-        if (AccountRecord.ROW_COUNT.get(account) <= MAX_SPECULATIVE_ROW_COUNT
-                || isExact(account)
-                || !isCurrent(account)) {
+        if (isExact(account) || !isCurrent(account)) {
             PositionRows.prefetchRows(account);
         }
     }
@@ -100,12 +107,8 @@ public final class MarginSums {
     /** Must follow a change of the position's lots or cost. */
     public void addPosition(long account, long position, Market market) {
         addPositionTerms(account, position, market, 1);
-        long row = accounts.updateRowLots(account, position);
-        long exposureLots = PositionRecord.getExposureLots(position, Sides.BUY, 0);
-        if (changesReservedLots(account, position, exposureLots)) {
-            setReservedLots(account, position, row, exposureLots);
-        }
-        PositionRows.removeRowIfEmpty(account, row);
+        accounts.updateRowLots(account, position);
+        updateExposure(account, position);
     }
 
     /** Must accompany the settlement of a position's funding. */
@@ -128,41 +131,45 @@ public final class MarginSums {
 
     /** Makes the initial margin allow for {@code exposureLots}. For exact sums that must be the position's exposure. */
     public void reserveLots(long account, long position, long exposureLots) {
-        if (changesReservedLots(account, position, exposureLots)) {
-            long row = PositionRows.claimRow(account, PositionRecord.MARKET_ID.get(position));
-            setReservedLots(account, position, row, exposureLots);
-            PositionRows.removeRowIfEmpty(account, row);
+        long oldLots = PositionRecord.RESERVED_LOTS.get(position);
+        if ((exposureLots > oldLots || (isExact(account) && exposureLots != oldLots)) && hasInitialMargin(account)) {
+            setReservedLots(account, position, oldLots, exposureLots);
         }
     }
 
-    private static boolean changesReservedLots(long account, long position, long exposureLots) {
-        long reservedLots = PositionRecord.RESERVED_LOTS.get(position);
-        return (exposureLots > reservedLots || (isExact(account) && exposureLots != reservedLots))
-                && hasInitialMargin(account);
-    }
-
-    private void setReservedLots(long account, long position, long row, long exposureLots) {
-        long oldLots = PositionRows.RESERVED_LOTS.get(row);
-        if (oldLots == 0) {
-            PositionRows.LEVERAGE.set(row, settings.getLeverage(position));
-        }
-        PositionRecord.RESERVED_LOTS.set(position, exposureLots);
-        PositionRows.RESERVED_LOTS.set(row, exposureLots);
+    private void setReservedLots(long account, long position, long oldLots, long newLots) {
+        int marketId = PositionRecord.MARKET_ID.get(position);
+        int leverage = isExact(account) ? setRowExposure(account, position, newLots) : settings.getLeverage(position);
+        PositionRecord.RESERVED_LOTS.set(position, newLots);
         if (isCurrent(account)) {
             MarketTerms marketTerms = getMarketTerms(account);
             addInitialMargin(
                     account,
-                    computeInitialMargin(marketTerms, row, exposureLots)
-                            - computeInitialMargin(marketTerms, row, oldLots));
+                    computeInitialMargin(marketTerms, marketId, newLots, leverage)
+                            - computeInitialMargin(marketTerms, marketId, oldLots, leverage));
         }
+    }
+
+    /** Returns the position's leverage. */
+    private int setRowExposure(long account, long position, long exposureLots) {
+        long row = PositionRows.claimRow(account, PositionRecord.MARKET_ID.get(position));
+        if (PositionRows.EXPOSURE_LOTS.get(row) == 0) {
+            PositionRows.LEVERAGE.set(row, settings.getLeverage(position));
+        }
+        int leverage = PositionRows.LEVERAGE.get(row);
+        PositionRows.EXPOSURE_LOTS.set(row, exposureLots);
+        PositionRows.removeRowIfEmpty(account, row);
+        return leverage;
     }
 
     private void renewSums(long account, boolean isExact) {
         if (!hasCurrentDebit(account)) {
             sumDebit(account);
         }
-        // The reserved lots of bounds can exceed the exposures.
-        boolean keepsInitialMargin = hasInitialMargin(account) && (isExact(account) || !isExact);
+        if (isExact(account) && !isExact) {
+            PositionRows.clearExposures(account);
+        }
+        boolean keepsInitialMargin = isExact && hasExposureRows(account);
         AccountRecord.SUMS_STAMP.set(
                 account,
                 getCurrentVersion(isExact) << FLAG_COUNT
@@ -188,7 +195,7 @@ public final class MarginSums {
     /** Computes the sums in the mode of the account's stamp, without a read of any position record. */
     private void sumRows(long account) {
         MarketTerms marketTerms = getMarketTerms(account);
-        boolean hasInitialMargin = hasInitialMargin(account);
+        boolean hasExposures = hasExposureRows(account);
         long value = -AccountRecord.POSITION_DEBIT.get(account);
         long grossNotional = 0;
         long maintenanceMargin = 0;
@@ -202,9 +209,14 @@ public final class MarginSums {
             value += computeMinValue(terms, lots);
             grossNotional += Math.abs(lots) * MarketTerms.LIMIT_LOT_VALUE.get(terms);
             maintenanceMargin += computeMaintenanceMargin(marketTerms, marketId, lots);
-            if (hasInitialMargin) {
+            if (hasExposures) {
                 initialMargin = Math.min(
-                        initialMargin + computeInitialMargin(marketTerms, row, PositionRows.RESERVED_LOTS.get(row)),
+                        initialMargin
+                                + computeInitialMargin(
+                                        marketTerms,
+                                        marketId,
+                                        PositionRows.EXPOSURE_LOTS.get(row),
+                                        PositionRows.LEVERAGE.get(row)),
                         EngineLimits.MAX_INITIAL_MARGIN);
             }
         }
@@ -214,24 +226,48 @@ public final class MarginSums {
         AccountRecord.MAX_INITIAL_MARGIN.set(account, initialMargin);
     }
 
-    /** Gives a row to each position with exposure, and reserves exactly that. */
-    private void rebuildRows(long account, int[] scratch) {
-        int rowCount = 0;
-        for (int i = 0, count = accounts.listPositions(account, scratch); i < count; i++) {
-            long position = accounts.getPositionAt(scratch[i]);
-            long exposureLots = PositionRecord.getExposureLots(position, Sides.BUY, 0);
-            PositionRecord.RESERVED_LOTS.set(position, exposureLots);
-            scratch[rowCount] = PositionRecord.MARKET_ID.get(position);
-            rowCount += exposureLots == 0 ? 0 : 1;
+    /** Reserves the position's exposure without an update of the sums, and returns it. */
+    private static long resetReservedLots(long position) {
+        long exposureLots = PositionRecord.getExposureLots(position, Sides.BUY, 0);
+        PositionRecord.RESERVED_LOTS.set(position, exposureLots);
+        return exposureLots;
+    }
+
+    private void sumInitialMarginBound(long account, int[] positionIndexes, int positionCount) {
+        long initialMargin = 0;
+        for (int i = 0; i < positionCount; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            long exposureLots = resetReservedLots(position);
+            int leverage = exposureLots == 0 ? 0 : settings.getLeverage(position);
+            initialMargin = Math.min(
+                    initialMargin
+                            + computeInitialMargin(
+                                    markets.envelopeTerms,
+                                    PositionRecord.MARKET_ID.get(position),
+                                    exposureLots,
+                                    leverage),
+                    EngineLimits.MAX_INITIAL_MARGIN);
         }
-        Arrays.sort(scratch, 0, rowCount);
+        AccountRecord.MAX_INITIAL_MARGIN.set(account, initialMargin);
+    }
+
+    /** Gives a row to each position with exposure. It overwrites {@code positionIndexes}. */
+    private void rebuildRows(long account, int[] positionIndexes, int positionCount) {
+        int[] marketIds = positionIndexes;
+        int rowCount = 0;
+        for (int i = 0; i < positionCount; i++) {
+            long position = accounts.getPositionAt(positionIndexes[i]);
+            marketIds[rowCount] = PositionRecord.MARKET_ID.get(position);
+            rowCount += resetReservedLots(position) == 0 ? 0 : 1;
+        }
+        Arrays.sort(marketIds, 0, rowCount);
         AccountRecord.ROW_COUNT.set(account, 0);
         for (int i = 0; i < rowCount; i++) {
-            long row = PositionRows.appendRow(account, scratch[i]);
+            long row = PositionRows.appendRow(account, marketIds[i]);
             long position = accounts.getRowPosition(account, row);
             PositionRows.LEVERAGE.set(row, settings.getLeverage(position));
             PositionRows.LOTS.set(row, PositionRecord.LOTS.get(position));
-            PositionRows.RESERVED_LOTS.set(row, PositionRecord.RESERVED_LOTS.get(position));
+            PositionRows.EXPOSURE_LOTS.set(row, PositionRecord.RESERVED_LOTS.get(position));
         }
     }
 
@@ -272,12 +308,10 @@ public final class MarginSums {
         return marketTerms.computeMargin(terms, marketId, Math.abs(lots) * MarketTerms.MAX_LOT_VALUE.get(terms)) / 2;
     }
 
-    private static long computeInitialMargin(MarketTerms marketTerms, long row, long lots) {
-        int marketId = PositionRows.MARKET_ID.get(row);
+    private static long computeInitialMargin(MarketTerms marketTerms, int marketId, long lots, int leverage) {
         long terms = marketTerms.getTerms(marketId);
         long notional = lots * MarketTerms.MAX_LOT_VALUE.get(terms);
-        return MarginSettings.applyLeverage(
-                marketTerms.computeMargin(terms, marketId, notional), notional, PositionRows.LEVERAGE.get(row));
+        return MarginSettings.applyLeverage(marketTerms.computeMargin(terms, marketId, notional), notional, leverage);
     }
 
     private MarketTerms getMarketTerms(long account) {

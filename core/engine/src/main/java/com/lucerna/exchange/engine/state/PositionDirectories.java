@@ -80,7 +80,10 @@ public final class PositionDirectories {
 
     /** Removes the entry of a market in which the position is zero. */
     void removeEntry(long account, int marketId) {
-        PositionRows.removeMarket(account, marketId);
+        if (MarginSums.isExact(account) && !MarginSums.hasInitialMargin(account)) {
+            // Only then can the row of an unused position be left.
+            PositionRows.removeMarket(account, marketId);
+        }
         long directory = AccountRecord.DIRECTORY.get(account);
         long slot = findSlot(directory, marketId);
         UnsafeApi.putLong(slot, 0);

@@ -9,19 +9,19 @@ import org.agrona.UnsafeApi;
 
 /**
  * Each account's positions as contiguous rows, sorted by market id, so that a sum over them reads four positions from one cache line. A
- * row exists while it has lots or reserved lots. The rows are stored in the account's {@link PositionDirectories directory}, and are
+ * row exists while it has lots or an exposure. The rows are stored in the account's {@link PositionDirectories directory}, and are
  * derived state. The address of a row is valid until the account's next fill, order or new position record.
  */
 public final class PositionRows {
     public static final int ROW_BYTES = 16;
 
     public static final Field.Uint16 MARKET_ID = new Field.Uint16("marketId", 0);
-    /** The chosen leverage or 0. It and the reserved lots are valid only with {@link MarginSums#hasInitialMargin}. */
+    /** The chosen leverage or 0. It and the exposure are valid only with {@link MarginSums#hasExposureRows}. */
     public static final Field.Uint16 LEVERAGE = new Field.Uint16("leverage", 2);
     // Bytes 4 to 7 are zero, which Prefetcher.touchRecord requires of byte 7.
     public static final Field.Int32 LOTS = new Field.Int32("lots", 8);
-    /** A copy of {@link PositionRecord#RESERVED_LOTS}. */
-    public static final Field.Uint32 RESERVED_LOTS = new Field.Uint32("reservedLots", 12);
+    /** See {@link PositionRecord#getExposureLots}. It is 0 while the sums are bounds. */
+    public static final Field.Uint32 EXPOSURE_LOTS = new Field.Uint32("exposureLots", 12);
 
     /** Beyond this the processor's own prefetcher has detected the sequential reads. */
     private static final int MAX_PREFETCHED_BYTES = 32 * BitUtil.CACHE_LINE_LENGTH;
@@ -111,8 +111,20 @@ public final class PositionRows {
     }
 
     static void removeRowIfEmpty(long account, long row) {
-        if (LOTS.get(row) == 0 && RESERVED_LOTS.get(row) == 0) {
+        if (LOTS.get(row) == 0 && EXPOSURE_LOTS.get(row) == 0) {
             removeRow(account, row);
+        }
+    }
+
+    /** Leaves only the rows of nonzero positions. */
+    static void clearExposures(long account) {
+        long endRow = getEndRow(account);
+        AccountRecord.ROW_COUNT.set(account, 0);
+        for (long row = getFirstRow(account); row < endRow; row += ROW_BYTES) {
+            int lots = LOTS.get(row);
+            if (lots != 0) {
+                LOTS.set(appendRow(account, MARKET_ID.get(row)), lots);
+            }
         }
     }
 
@@ -138,11 +150,13 @@ public final class PositionRows {
         }
     }
 
-    /** Starts loading the probable row of one of the account's positions. It reads both cache lines of both records. */
+    /** Starts loading the probable row of one of the account's positions, or all rows for an insertion. It reads both cache lines of both records. */
     public static void prefetchHintedRow(long account, long position) {
         long row = getHintedRow(account, position);
-        if (row < getEndRow(account)) {
+        if (row < getEndRow(account) && PositionRecord.LOTS.get(position) != 0) {
             Prefetcher.touchRecord(row);
+        } else {
+            prefetchRows(account);
         }
     }
 }

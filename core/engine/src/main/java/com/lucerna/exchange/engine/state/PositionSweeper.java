@@ -16,8 +16,11 @@ public final class PositionSweeper {
     /** A command that creates a record has at least 16 bytes, so the table grows by at most 1/7 during a pass. */
     private static final int INPUT_BYTES_PER_RECORD = 2;
 
+    private static final int GROUP_SIZE = 128;
+
     private final AccountState accounts;
     private final DriftOffsets driftOffsets;
+    private final long[] unusedPositions = new long[GROUP_SIZE];
     private int thresholdCount = MIN_RECORD_COUNT;
     /** The next index to visit, downward, or {@code NO_INDEX} between passes. */
     private int cursor = NO_INDEX;
@@ -44,14 +47,34 @@ public final class PositionSweeper {
     }
 
     private void sweepRecords(int maxCount) {
-        for (int endIndex = Math.max(NO_INDEX, cursor - maxCount); cursor > endIndex; cursor--) {
-            long position = accounts.getPositionAt(cursor);
-            if (isUnused(position) && driftOffsets.findRecord(cursor) == Table.NO_RECORD) {
-                accounts.freePosition(position);
-            }
+        for (int endIndex = Math.max(NO_INDEX, cursor - maxCount); cursor > endIndex; ) {
+            sweepGroup(Math.max(endIndex, cursor - GROUP_SIZE));
         }
         thresholdCount = Math.clamp(
                 2L * accounts.positions.getRecordCount(), MIN_RECORD_COUNT, EngineLimits.MAX_POSITIONS / 4 * 3);
+    }
+
+    /** Frees in stages, so that the cache misses of different records overlap. */
+    private void sweepGroup(int endIndex) {
+        int unusedCount = 0;
+        for (; cursor > endIndex; cursor--) {
+            long position = accounts.getPositionAt(cursor);
+            if (isUnused(position) && driftOffsets.findRecord(cursor) == Table.NO_RECORD) {
+                unusedPositions[unusedCount++] = position;
+                AccountRecord.prefetchBothLines(getAccount(position));
+            }
+        }
+        for (int i = 0; i < unusedCount; i++) {
+            PositionDirectories.prefetchSlot(
+                    getAccount(unusedPositions[i]), PositionRecord.MARKET_ID.get(unusedPositions[i]));
+        }
+        for (int i = 0; i < unusedCount; i++) {
+            accounts.freePosition(unusedPositions[i]);
+        }
+    }
+
+    private long getAccount(long position) {
+        return accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position));
     }
 
     private boolean isUnused(long position) {

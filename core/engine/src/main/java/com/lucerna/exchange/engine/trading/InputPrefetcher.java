@@ -322,7 +322,7 @@ final class InputPrefetcher {
             prefetchBookRemoval(order);
             PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, order);
             // Only exact sums follow a fall of the exposure.
-            if (MarginSums.isExact(getOrderAccount(order))) {
+            if (MarginSums.hasExposureRows(getOrderAccount(order))) {
                 AccountRecord.prefetchBothLines(getOrderAccount(order));
             }
         }
@@ -351,7 +351,7 @@ final class InputPrefetcher {
         }
         for (long entry = cancels; entry < cancelsEnd; entry += ENTRY_BYTES) {
             long account = getOrderAccount(TARGET.get(entry));
-            if (MarginSums.isExact(account)) {
+            if (MarginSums.hasExposureRows(account)) {
                 PositionRows.prefetchRows(account);
             }
         }

@@ -34,8 +34,8 @@ class InvariantCheckerTest {
                         "rowLeverage",
                         (account, _) -> PositionRows.LEVERAGE.set(PositionRows.getFirstRow(account), 77)),
                 createCase(
-                        "rowReservedLots",
-                        (account, _) -> PositionRows.RESERVED_LOTS.add(PositionRows.getFirstRow(account), 1)),
+                        "rowExposureLots",
+                        (account, _) -> PositionRows.EXPOSURE_LOTS.add(PositionRows.getFirstRow(account), 1)),
                 createCase("positionDebit", (account, _) -> AccountRecord.POSITION_DEBIT.add(account, 1)),
                 createCase("openLots", (_, position) -> PositionRecord.OPEN_LOTS.add(position, 1)));
     }

@@ -4,6 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.MarginSums;
@@ -18,6 +19,7 @@ public final class MakerPrefetcher {
     /** Further takers get no walk. */
     private static final int MAX_TAKER_COUNT = 512;
 
+    private final AccountState accounts;
     private final Markets markets;
     private final MarginSums sums;
     private final OpenOrders openOrders;
@@ -35,12 +37,13 @@ public final class MakerPrefetcher {
 
     private int takerCount;
 
-    /** The makers whose accounts and positions the last step of the walks has requested. */
-    private final long[] filledMakers = new long[MAX_TAKER_COUNT];
+    /** The positions of takers and makers whose records and accounts have been requested, but whose rows have not. */
+    private final long[] filledPositions = new long[MAX_TAKER_COUNT];
 
     private int filledCount;
 
     public MakerPrefetcher(ExchangeState state) {
+        accounts = state.accounts;
         markets = state.markets;
         sums = state.marginSums;
         openOrders = state.openOrders;
@@ -53,6 +56,9 @@ public final class MakerPrefetcher {
 
     public void addTaker(BookSide oppositeBook, int lots, long position) {
         PositionRecord.prefetchBothLines(position);
+        if (filledCount < MAX_TAKER_COUNT) {
+            filledPositions[filledCount++] = position;
+        }
         int earlierIndex = takerIndexByBookId[oppositeBook.getId() % MAX_TAKER_COUNT];
         if (earlierIndex < takerCount && books[earlierIndex].getId() == oppositeBook.getId()) {
             remainingLots[earlierIndex] += lots;
@@ -74,12 +80,12 @@ public final class MakerPrefetcher {
             advanceTakers();
         }
         takerCount = 0;
-        prefetchMakerRows();
+        prefetchRows();
     }
 
     /** Prefetches what a fill of each taker's present maker needs, and moves on to the next maker. */
     public void advanceTakers() {
-        prefetchMakerRows();
+        prefetchRows();
         int keptCount = 0;
         for (int i = 0; i < takerCount; i++) {
             BookSide book = books[i];
@@ -89,7 +95,7 @@ public final class MakerPrefetcher {
                 maker = book.findFirstOrder(book.getBestLevelId());
             } else {
                 prefetchFill(maker);
-                filledMakers[filledCount++] = maker;
+                filledPositions[filledCount++] = openOrders.getPosition(maker);
                 lots -= OrderRecord.getRemainingLots(maker);
                 maker = lots >= 0 ? book.findNextOrder(maker) : NO_RECORD;
             }
@@ -118,11 +124,11 @@ public final class MakerPrefetcher {
         }
     }
 
-    private void prefetchMakerRows() {
+    private void prefetchRows() {
         for (int i = 0; i < filledCount; i++) {
-            long account = openOrders.getAccount(filledMakers[i]);
+            long account = accounts.getAccount(PositionRecord.ACCOUNT_ID.get(filledPositions[i]));
             sums.prefetchRows(account);
-            PositionRows.prefetchHintedRow(account, openOrders.getPosition(filledMakers[i]));
+            PositionRows.prefetchHintedRow(account, filledPositions[i]);
         }
         filledCount = 0;
     }
