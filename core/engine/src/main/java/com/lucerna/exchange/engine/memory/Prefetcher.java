@@ -32,6 +32,15 @@ public final class Prefetcher {
         keepValue(UnsafeApi.getByte(address));
     }
 
+    /** Starts loading the lines of the first {@code count} addresses. In a loop that also computes them, few of the misses would overlap. */
+    public void touchLines(long[] addresses, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += UnsafeApi.getByte(addresses[i]);
+        }
+        keepValue(sum);
+    }
+
     /** Keeps the loads that computed {@code value}. */
     public void keepValue(int value) {
         checksum += value;

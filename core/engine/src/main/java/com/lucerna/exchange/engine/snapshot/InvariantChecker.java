@@ -67,6 +67,7 @@ public final class InvariantChecker {
             checkRows(accountId);
             checkNonLiveSums(accountId);
             checkMarginSettings(accountId);
+            checkOwnerLotBounds(accountId);
         }
         checkEqual("changedIsolatedId", 0, state.marginSettings.changedIds.findIdFrom(0), IdSet.NO_ID);
         checkEqual("positionRecordCount", 0, accounts.positions.getRecordCount(), positionRecordCount);
@@ -171,6 +172,25 @@ public final class InvariantChecker {
                 accountId,
                 AccountRecord.OPEN_ORDER_COUNT.get(account),
                 openOrderCount - earlierOrderCount);
+    }
+
+    private void checkOwnerLotBounds(int accountId) {
+        if (!state.owners.isMember(accountId)) {
+            return;
+        }
+        long owner = state.owners.getOwner(state.owners.getMember(accountId));
+        for (int i = 0, count = accounts.listPositions(accounts.getAccount(accountId), positionIndexes);
+                i < count;
+                i++) {
+            int marketId = PositionRecord.MARKET_ID.get(accounts.getPositionAt(positionIndexes[i]));
+            for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+                checkAtMost(
+                        "ownerGrossLots",
+                        accountId,
+                        state.ownerLotBounds.sumGrossLots(owner, marketId, side),
+                        state.ownerLotBounds.raiseBound(owner, marketId, side, 0));
+            }
+        }
     }
 
     /** Only one of a holder and its isolated account uses a market. */

@@ -41,6 +41,7 @@ public final class ExchangeState {
 
     public final Sessions sessions = new Sessions(store);
     public final Owners owners = new Owners(store, accounts, sessions);
+    public final OwnerLotBounds ownerLotBounds = new OwnerLotBounds(store, accounts, owners);
     public final FeeTiers feeTiers = new FeeTiers(store, owners);
     public final QuoteGroups quoteGroups = new QuoteGroups(store);
     public final OwnedOrders ownedOrders =

@@ -122,6 +122,17 @@ public final class MarginSettings {
         return table.getRecord(NO_INDEX);
     }
 
+    /** Returns the address where the search for a setting starts, for prefetching. */
+    public long getHomeSlot(int holderId, int marketId) {
+        return settingByKey.getHomeSlot(computeHash(holderId, marketId));
+    }
+
+    /** Returns what {@link #getSetting} probably does, without a read of the setting. */
+    public long guessSetting(int holderId, int marketId) {
+        long slot = settingByKey.findFirstSlot(computeHash(holderId, marketId));
+        return table.getRecord(slot == HashIndex.NO_SLOT ? NO_INDEX : HashIndex.getValue(slot));
+    }
+
     /** Returns the writable setting of an existing holder, and creates it if needed. */
     public long claimSetting(int holderId, int marketId) {
         long setting = getSetting(holderId, marketId);

@@ -17,6 +17,8 @@ import java.util.stream.LongStream;
  * these and no fee tier, so the order path reads one bit for it. An isolated account counts as its holder.
  */
 public final class Owners {
+    public static final int MAX_SUB_ACCOUNTS = 64;
+
     /** One for each owner, account and key. */
     private static final int MAX_CONTROL_COUNT = 3 * EngineLimits.MAX_ID;
 
@@ -46,6 +48,10 @@ public final class Owners {
         Table nodes = SortedIndex.createNodeTable(store, MAX_CONTROL_COUNT + EngineLimits.MAX_ID);
         controlsByOwner = new SortedIndex(nodes);
         keysByOwner = new SortedIndex(nodes);
+    }
+
+    public boolean hasMembers() {
+        return hasMembers;
     }
 
     public boolean isMember(int accountId) {

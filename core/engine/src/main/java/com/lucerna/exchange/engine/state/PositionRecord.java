@@ -107,6 +107,11 @@ public final class PositionRecord {
                 getOpenLots(position, side) + addedLots + lots, getOpenLots(position, Sides.getOpposite(side)) - lots);
     }
 
+    /** Returns a side's open lots plus a position on that side. An opposite position is not subtracted, so no fill raises the result. */
+    public static long getGrossLots(long position, int side) {
+        return Math.max(0, Sides.getSign(side) * LOTS.get(position)) + getOpenLots(position, side);
+    }
+
     /** Voided orders count. */
     public static boolean hasOpenOrders(long position) {
         return (ORDERS.head().get(getSideBlock(position, Sides.BUY))

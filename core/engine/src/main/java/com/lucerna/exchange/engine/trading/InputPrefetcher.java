@@ -15,6 +15,7 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
+import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Markets;
@@ -27,6 +28,7 @@ import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.StoredResults;
 import com.lucerna.exchange.engine.trading.order.MakerPrefetcher;
+import com.lucerna.exchange.engine.trading.order.SettingsPrefetcher;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.Limits;
@@ -75,6 +77,7 @@ final class InputPrefetcher {
     private final KnownOrders knownOrders;
     private final long ordersAddress;
     private final MakerPrefetcher makers;
+    private final SettingsPrefetcher settings;
     private final Prefetcher prefetcher = new Prefetcher();
 
     // The addresses of four lists of entries, and of their ends.
@@ -113,6 +116,7 @@ final class InputPrefetcher {
         knownOrders = state.knownOrders;
         ordersAddress = knownOrders.table.getAddress();
         makers = new MakerPrefetcher(state);
+        settings = makers.getSettingsPrefetcher();
         long listBytes = (long) CAPACITY * ENTRY_BYTES + BitUtil.CACHE_LINE_LENGTH;
         Region lists = state.store.createRegion("prefetch window", 4 * listBytes);
         frames = lists.appendBytes(listBytes);
@@ -127,6 +131,9 @@ final class InputPrefetcher {
         if (framesEnd != frames) {
             for (Runnable stage : stages) {
                 stage.run();
+            }
+            if (settings.isNeeded()) {
+                addAccountsWithSettings();
             }
             makers.finishWalks(MAX_EXTRA_MAKER_STAGE_COUNT);
         }
@@ -353,6 +360,30 @@ final class InputPrefetcher {
             long account = getOrderAccount(TARGET.get(entry));
             if (MarginSums.hasExposureRows(account)) {
                 PositionRows.prefetchRows(account);
+            }
+        }
+    }
+
+    private void addAccountsWithSettings() {
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            long session = SESSION.get(entry);
+            settings.addAccount(
+                    SessionRecord.ACCOUNT_ID.get(session),
+                    getMarketId(MESSAGE.get(entry)),
+                    SessionRecord.KEY_ID.get(session));
+        }
+        for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
+            long order = TARGET.get(entry);
+            settings.addAccount(
+                    OrderRecord.ACCOUNT_ID.get(order),
+                    OrderRecord.MARKET_ID.get(order),
+                    SessionRecord.KEY_ID.get(SESSION.get(entry)));
+        }
+        for (long entry = cancels; entry < cancelsEnd; entry += ENTRY_BYTES) {
+            long order = TARGET.get(entry);
+            if (MarginSettings.isIsolated(OrderRecord.ACCOUNT_ID.get(order))) {
+                settings.addAccount(
+                        OrderRecord.ACCOUNT_ID.get(order), OrderRecord.MARKET_ID.get(order), /* keyId= */ 0);
             }
         }
     }

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands with which an owner manages its sub-accounts, keys and risk controls. */
 final class OwnerCommands {
-    private static final int MAX_SUB_ACCOUNTS = 64;
 
     private final ExchangeState state;
     private final Owners owners;
@@ -122,7 +121,7 @@ final class OwnerCommands {
         }
         int accountId = findSubAccountId(command.minId());
         boolean hasOwnerKey = owners.hasOwnerKey(ownerId);
-        if (subAccounts.length >= (hasOwnerKey ? OwnerKeyQuotas.MAX_SUB_ACCOUNTS : MAX_SUB_ACCOUNTS)
+        if (subAccounts.length >= (hasOwnerKey ? OwnerKeyQuotas.MAX_SUB_ACCOUNTS : Owners.MAX_SUB_ACCOUNTS)
                 || accountId > OwnerKeyQuotas.getMaxAssignedId(state.getRules(), hasOwnerKey)) {
             return ResultCode.LIMIT_EXCEEDED;
         }

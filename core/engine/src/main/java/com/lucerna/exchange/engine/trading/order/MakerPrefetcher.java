@@ -22,6 +22,7 @@ public final class MakerPrefetcher {
     private final AccountState accounts;
     private final Markets markets;
     private final MarginSums sums;
+    private final SettingsPrefetcher settings;
     private final OpenOrders openOrders;
     private final SequentialIdIndex orderById;
     private final long ordersAddress;
@@ -46,12 +47,18 @@ public final class MakerPrefetcher {
         accounts = state.accounts;
         markets = state.markets;
         sums = state.marginSums;
+        settings = new SettingsPrefetcher(state);
         openOrders = state.openOrders;
         orderById = state.knownOrders.orderById;
         ordersAddress = state.knownOrders.table.getAddress();
         books = new BookSide[MAX_TAKER_COUNT];
         makers = new long[MAX_TAKER_COUNT];
         remainingLots = new long[MAX_TAKER_COUNT];
+    }
+
+    /** Returns the instance that {@link #finishWalks} runs, to which the caller may add further accounts. */
+    public SettingsPrefetcher getSettingsPrefetcher() {
+        return settings;
     }
 
     public void addTaker(BookSide oppositeBook, int lots, long position) {
@@ -81,6 +88,7 @@ public final class MakerPrefetcher {
         }
         takerCount = 0;
         prefetchRows();
+        settings.finishPrefetch();
     }
 
     /** Prefetches what a fill of each taker's present maker needs, and moves on to the next maker. */
@@ -96,6 +104,8 @@ public final class MakerPrefetcher {
             } else {
                 prefetchFill(maker);
                 filledPositions[filledCount++] = openOrders.getPosition(maker);
+                settings.addAccount(
+                        OrderRecord.ACCOUNT_ID.get(maker), OrderRecord.MARKET_ID.get(maker), /* keyId= */ 0);
                 lots -= OrderRecord.getRemainingLots(maker);
                 maker = lots >= 0 ? book.findNextOrder(maker) : NO_RECORD;
             }

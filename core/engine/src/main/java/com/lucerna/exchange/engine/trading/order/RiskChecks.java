@@ -4,7 +4,6 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Table;
-import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -24,7 +23,6 @@ import com.lucerna.exchange.protocol.sbe.TradingState;
 public final class RiskChecks {
     private final ExchangeState state;
     private final Owners owners;
-    private final AccountState accounts;
     private final Table keys;
     private final CommandResult result;
     /** The key of the orders that are being checked, or 0 for a stop from before rules version 5. */
@@ -33,7 +31,6 @@ public final class RiskChecks {
     RiskChecks(ExchangeState state, CommandResult result) {
         this.state = state;
         owners = state.owners;
-        accounts = state.accounts;
         keys = state.sessions.keys;
         this.result = result;
     }
@@ -104,14 +101,14 @@ public final class RiskChecks {
         boolean addsExposure = addsLots
                 && PositionRecord.getOpenLots(position, side) + addedLots
                         > Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
+        long grossLots = PositionRecord.getGrossLots(position, side);
         // A closing order that rests opens a position if a reduce-only order closes the present one first.
-        long restingLots = addsRestingLots && state.getRules().limitsRestingClosingOrders()
-                ? getGrossLots(position, side) + addedLots
+        long restingLots = addsRestingLots && state.getRules().limitsRestingClosingOrders() ? grossLots + addedLots : 0;
+        long accountLots = addsExposure ? grossLots + addedLots : 0;
+        long otherLots = addsLots
+                ? countOtherLots(owner, market, side, grossLots, addedLots, addsExposure || addsRestingLots)
                 : 0;
-        long accountLots = addsExposure ? getGrossLots(position, side) + addedLots : 0;
-        long otherLots =
-                addsExposure || addsRestingLots ? sumGrossLots(owner, market, side) - getGrossLots(position, side) : 0;
-        long ownerLots = otherLots > 0 ? otherLots + getGrossLots(position, side) + addedLots : accountLots;
+        long ownerLots = otherLots > 0 ? otherLots + grossLots + addedLots : accountLots;
 
         ResultCode code = checkControl(RiskLevel.OWNER, owner, request, market, position, ownerLots, restingLots);
         if (code == ResultCode.OK) {
@@ -123,6 +120,24 @@ public final class RiskChecks {
         }
         boolean isOverMarketLimit = otherLots > 0 && ownerLots > MarketRecord.MAX_POSITION_LOTS.get(market.record);
         return code == ResultCode.OK && isOverMarketLimit ? ResultCode.POSITION_LIMIT_EXCEEDED : code;
+    }
+
+    /**
+     * Records that an account with {@code grossLots} may add lots, and returns the gross lots of the owner's other accounts. It returns 0
+     * unless they are {@code isLimited}, and can then also return 0 if they are too few to reach a limit.
+     */
+    private long countOtherLots(
+            long owner, Market market, int side, long grossLots, long addedLots, boolean isLimited) {
+        if (owners.findNextMember(owner) == NO_RECORD) {
+            return 0;
+        }
+        long boundLots = state.ownerLotBounds.raiseBound(owner, market.id, side, addedLots);
+        long maxNotional = RiskControlRecord.MAX_POSITION_NOTIONAL.get(owners.getControl(RiskLevel.OWNER, owner));
+        boolean mayReachLimit = boundLots > MarketRecord.MAX_POSITION_LOTS.get(market.record)
+                || exceedsLimit(market, boundLots, maxNotional);
+        return isLimited && mayReachLimit
+                ? state.ownerLotBounds.renewBound(owner, market.id, side, addedLots) - grossLots
+                : 0;
     }
 
     /** {@code restingLots} count only beside a position that cost more than the limit, so that no price move ends the exits of another. */
@@ -160,20 +175,5 @@ public final class RiskChecks {
     /** It divides, because the notional of the lots of all sub-accounts can exceed int64. */
     private static boolean exceedsLimit(Market market, long lots, long maxNotional) {
         return maxNotional != 0 && lots > maxNotional / market.getNotional(1, market.getMarkTicks());
-    }
-
-    private long sumGrossLots(long owner, Market market, int side) {
-        long grossLots = 0;
-        for (long member = owner; member != NO_RECORD; member = owners.findNextMember(member)) {
-            grossLots += getGrossLots(
-                    accounts.marginSettings.getTradingPosition(MemberRecord.ACCOUNT_ID.get(member), market.id), side);
-        }
-        return grossLots;
-    }
-
-    /** An opposite position is not subtracted, so no fill raises the result. */
-    private static long getGrossLots(long position, int side) {
-        return Math.max(0, Sides.getSign(side) * PositionRecord.LOTS.get(position))
-                + PositionRecord.getOpenLots(position, side);
     }
 }
