@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.ConnectedSessions;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -25,9 +26,13 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.PositionRows;
 import com.lucerna.exchange.engine.state.ScanLevels;
 import com.lucerna.exchange.engine.state.ScanPhases;
+import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.StaleMarks;
 import com.lucerna.exchange.protocol.Limits;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Recomputes everything that is derived in a live state, in time that is linear in its size. Tests call it between batches,
@@ -69,6 +74,7 @@ public final class InvariantChecker {
             checkMarginSettings(accountId);
             checkOwnerLotBounds(accountId);
         }
+        checkConnectedSessions();
         checkEqual("changedIsolatedId", 0, state.marginSettings.changedIds.findIdFrom(0), IdSet.NO_ID);
         checkEqual("positionRecordCount", 0, accounts.positions.getRecordCount(), positionRecordCount);
         checkEqual("nonzeroPositionCount", 0, accounts.getNonzeroPositionCount(), nonzeroPositionCount);
@@ -78,6 +84,32 @@ public final class InvariantChecker {
         if (!audit.isPassed()) {
             throw new IllegalStateException("the audit failed: violations=" + audit.violations());
         }
+    }
+
+    private void checkConnectedSessions() {
+        ConnectedSessions connected = state.sessions.connected;
+        long[] sessions = IntStream.rangeClosed(1, state.sessions.getSessionCount())
+                .mapToLong(state.sessions::findSession)
+                .filter(session -> SessionRecord.IS_CONNECTED.get(session) != 0)
+                .toArray();
+        long[] sessionsOfShards = Arrays.stream(sessions)
+                .mapToInt(SessionRecord.SHARD_ID::get)
+                .distinct()
+                .mapToObj(connected::listSessionsOfShard)
+                .flatMapToLong(Arrays::stream)
+                .sorted()
+                .toArray();
+        long[] sessionsOfAccounts = Arrays.stream(sessions)
+                .mapToInt(SessionRecord.ACCOUNT_ID::get)
+                .distinct()
+                .mapToLong(connected::findFirstOfAccount)
+                .flatMap(first ->
+                        LongStream.iterate(first, session -> session != NO_RECORD, connected::findNextOfAccount))
+                .sorted()
+                .toArray();
+        checkTrue("hasSessionsOfShards", 0, Arrays.equals(sessionsOfShards, sessions));
+        checkTrue("hasSessionsOfAccounts", 0, Arrays.equals(sessionsOfAccounts, sessions));
+        checkTrue("hasConnectedSession", 0, state.sessions.hasConnectedSession() == (sessions.length > 0));
     }
 
     private void checkMarket(Market market) {

@@ -2,7 +2,9 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.Limits;
 import java.util.function.LongPredicate;
@@ -21,16 +23,25 @@ public final class DisconnectedSessions {
     /** Added to the major part for the sessions of an owner key, and of the keys that it created. */
     private static final long OWNER_KEY_OFFSET = 1L << 62;
 
+    /**
+     * Up to this many sessions, a disconnect skips the tree, because only a full table is searched. Beyond it, each addition also sorts an
+     * earlier session, so few are left when the table reaches its lowest limit.
+     */
+    private static final int MAX_UNSORTED_COUNT = EngineLimits.MAX_SESSIONS / 8;
+
     private final Table sessions;
     private final Table keys;
 
     /** By (group and {@link #getIdleTimeMs}, sessionId). */
     private final SortedIndex sessionIds;
+    /** The sessions that are not in {@link #sessionIds} yet. */
+    private final IdSet unsortedIds;
 
-    DisconnectedSessions(Table sessions, Table keys, Table nodes) {
+    DisconnectedSessions(Store store, Table sessions, Table keys) {
         this.sessions = sessions;
         this.keys = keys;
-        sessionIds = new SortedIndex(nodes);
+        sessionIds = new SortedIndex(SortedIndex.createNodeTable(store, EngineLimits.MAX_SESSIONS));
+        unsortedIds = new IdSet(store, "unsorted session ids", EngineLimits.MAX_SESSIONS);
     }
 
     public static long getSequenceClock(long steadyMs) {
@@ -51,6 +62,7 @@ public final class DisconnectedSessions {
 
     /** Returns a group's first session that passes {@code filter} and has a {@link #getIdleTimeMs} up to {@code steadyMs}, or no record. */
     public long findSession(boolean hasOwnerKey, long steadyMs, LongPredicate filter) {
+        while (trySortSession()) {}
         long offset = hasOwnerKey ? OWNER_KEY_OFFSET : 0;
         for (long node = sessionIds.findHigherNode(offset, 0);
                 node != NO_RECORD && SortedIndex.getMajor(node) - offset <= Math.min(steadyMs, MAX_CLOCK_MS);
@@ -65,12 +77,31 @@ public final class DisconnectedSessions {
 
     /** The session's key, last sequence number and disconnect time must not change until {@link #removeSession}. */
     void addSession(long session) {
-        int sessionId = SessionRecord.SESSION_ID.get(session);
-        sessionIds.addEntry(getSortKey(session), sessionId, sessionId);
+        unsortedIds.addId(SessionRecord.SESSION_ID.get(session));
+        if (sessions.getRecordCount() > MAX_UNSORTED_COUNT) {
+            trySortSession();
+            trySortSession();
+        }
+    }
+
+    /** Moves a session to the tree, and returns false if none is left. */
+    private boolean trySortSession() {
+        int sessionId = unsortedIds.findIdFrom(0);
+        if (sessionId == IdSet.NO_ID) {
+            return false;
+        }
+        unsortedIds.removeId(sessionId);
+        sessionIds.addEntry(getSortKey(sessions.getRecord(sessionId)), sessionId, sessionId);
+        return true;
     }
 
     void removeSession(long session) {
-        sessionIds.removeEntry(getSortKey(session), SessionRecord.SESSION_ID.get(session));
+        int sessionId = SessionRecord.SESSION_ID.get(session);
+        if (unsortedIds.containsId(sessionId)) {
+            unsortedIds.removeId(sessionId);
+        } else {
+            sessionIds.removeEntry(getSortKey(session), sessionId);
+        }
     }
 
     private long getSortKey(long session) {

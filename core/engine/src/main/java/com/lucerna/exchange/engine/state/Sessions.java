@@ -6,7 +6,6 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.memory.Region;
-import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import java.util.stream.LongStream;
@@ -22,12 +21,7 @@ public final class Sessions {
     public final StoredResults results;
     public final SilentSessions silent = new SilentSessions();
 
-    /** Derived: the ids of the connected sessions, by (shardId, sessionId). */
-    private final SortedIndex connectedIds;
-
-    /** Derived: the same ids, by (accountId, sessionId). */
-    private final SortedIndex connectedIdsByAccount;
-
+    public final ConnectedSessions connected;
     /** Derived: all other sessions. */
     private final DisconnectedSessions disconnected;
 
@@ -48,10 +42,8 @@ public final class Sessions {
         keyIds = new IdSet(store, "key ids", EngineLimits.MAX_ID);
         assignedKeyIds = new AssignedIds(keyIds);
         results = new StoredResults(store);
-        Table nodes = SortedIndex.createNodeTable(store, 2 * EngineLimits.MAX_SESSIONS);
-        connectedIds = new SortedIndex(nodes);
-        connectedIdsByAccount = new SortedIndex(nodes);
-        disconnected = new DisconnectedSessions(table, keys, nodes);
+        connected = new ConnectedSessions(store, table);
+        disconnected = new DisconnectedSessions(store, table, keys);
         accountIds = store.createRegion("account ids of sessions", (EngineLimits.MAX_SESSIONS + 1L) * Integer.BYTES);
         sessionsAddress = table.getAddress();
     }
@@ -105,7 +97,7 @@ public final class Sessions {
     }
 
     public boolean hasConnectedSession() {
-        return !connectedIds.isEmpty();
+        return !connected.isEmpty();
     }
 
     /** Moves a writable session to {@code shardId}. */
@@ -127,10 +119,8 @@ public final class Sessions {
     }
 
     private void indexSession(long session) {
-        int sessionId = SessionRecord.SESSION_ID.get(session);
         if (SessionRecord.IS_CONNECTED.get(session) != 0) {
-            connectedIds.addEntry(SessionRecord.SHARD_ID.get(session), sessionId, sessionId);
-            connectedIdsByAccount.addEntry(SessionRecord.ACCOUNT_ID.get(session), sessionId, sessionId);
+            connected.addSession(session);
         } else {
             disconnected.addSession(session);
         }
@@ -138,9 +128,7 @@ public final class Sessions {
 
     private void unindexSession(long session) {
         if (SessionRecord.IS_CONNECTED.get(session) != 0) {
-            connectedIds.removeEntry(SessionRecord.SHARD_ID.get(session), SessionRecord.SESSION_ID.get(session));
-            connectedIdsByAccount.removeEntry(
-                    SessionRecord.ACCOUNT_ID.get(session), SessionRecord.SESSION_ID.get(session));
+            connected.removeSession(session);
         } else {
             disconnected.removeSession(session);
         }
@@ -155,23 +143,6 @@ public final class Sessions {
         return sessionId >= 1 && sessionId < table.getIndexLimit()
                 ? UnsafeApi.getInt(accountIds.getAddress() + (long) sessionId * Integer.BYTES)
                 : 0;
-    }
-
-    /** Returns the session with the lowest id that is connected on {@code shardId}, or no record. */
-    public long findFirstConnectedSession(int shardId) {
-        return findNextSession(connectedIds, shardId, 0);
-    }
-
-    /** Returns the account's connected session with the lowest id above {@code sessionId}, or no record. */
-    long findNextConnectedSession(int accountId, int sessionId) {
-        return findNextSession(connectedIdsByAccount, accountId, sessionId);
-    }
-
-    private long findNextSession(SortedIndex sessionIds, int major, int sessionId) {
-        long node = sessionIds.findHigherNode(major, sessionId);
-        return node != NO_RECORD && SortedIndex.getMajor(node) == major
-                ? findSession(SortedIndex.getValue(node))
-                : NO_RECORD;
     }
 
     public long findSession(int sessionId) {

@@ -29,9 +29,9 @@ public final class SilentSessions {
         if (isStop && OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
             return false;
         }
-        for (long session = state.sessions.findNextConnectedSession(holderId, 0);
+        for (long session = state.sessions.connected.findFirstOfAccount(holderId);
                 session != NO_RECORD;
-                session = state.sessions.findNextConnectedSession(holderId, SessionRecord.SESSION_ID.get(session))) {
+                session = state.sessions.connected.findNextOfAccount(session)) {
             boolean isInScope = SessionRecord.HAS_SESSION_SCOPE.get(session) != 0
                     ? state.ownedOrders.getSessionId(order) == SessionRecord.SESSION_ID.get(session)
                     : !isStop || SessionRecord.SPARES_STOPS.get(session) == 0;

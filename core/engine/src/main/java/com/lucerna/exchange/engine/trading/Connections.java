@@ -166,8 +166,7 @@ final class Connections {
 
     /** With a positive {@code usedGraceMs}, timers may be due afterwards. */
     void endSessionsOfShard(int shardId, long usedGraceMs) {
-        long session = sessions.findFirstConnectedSession(shardId);
-        for (; session != NO_RECORD; session = sessions.findFirstConnectedSession(shardId)) {
+        for (long session : sessions.connected.listSessionsOfShard(shardId)) {
             endSession(session, SessionEndReason.GATEWAY_LOST, usedGraceMs);
         }
     }
