@@ -76,6 +76,12 @@ public final class HashIndex {
         return probeSlots(advanceSlot(slot), hash);
     }
 
+    /** Returns the first value with this hash, or 0, for prefetching. */
+    public int guessValue(int hash) {
+        long slot = findFirstSlot(hash);
+        return slot == NO_SLOT ? 0 : getValue(slot);
+    }
+
     public static int getValue(long slot) {
         return (int) UnsafeApi.getLong(slot);
     }

@@ -306,6 +306,7 @@ public final class InvariantChecker {
                 OrderRecord.getRemainingLots(order) > 0
                         || (OrderRecord.QUANTITY_LOTS.get(order) == 0
                                 && OrderExtensionRecord.hasStopFlag(extension, OrderExtensionRecord.CLOSE_POSITION)));
+        checkTrue("isExtensionIndexed", orderId, state.openOrders.isExtensionIndexed(order));
         checkEqual("idIndexEntry", orderId, state.knownOrders.orderById.findRecord(orderId), order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
             long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);

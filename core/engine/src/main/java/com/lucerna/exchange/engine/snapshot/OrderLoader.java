@@ -43,6 +43,8 @@ final class OrderLoader implements AutoCloseable {
     /** The index of the first order of each chunk that has one. */
     private final List<Integer> firstIndexes = new ArrayList<>();
 
+    private long lastExtensionId;
+
     OrderLoader(ExchangeState state, ChunkBuffer buffer, SharedTasks sharedTasks) {
         this.state = state;
         this.buffer = buffer;
@@ -115,9 +117,11 @@ final class OrderLoader implements AutoCloseable {
         long order = state.knownOrders.orderById.findRecord(orderId);
         // A resting reduce-only order has an empty extension already.
         boolean isValid = order != NO_RECORD
+                && orderId > lastExtensionId
                 && OrderExtensionRecord.hasEncodedState(source)
                 && !OrderExtensionRecord.hasEncodedState(state.knownOrders.getExtension(order));
         buffer.checkField(isValid, "orderId", orderId);
+        lastExtensionId = orderId;
         OrderExtensionRecord.CODEC.copyFields(source, state.knownOrders.claimExtension(order));
         if (OrderRecord.isOpen(order)) {
             OrderSource.unpackExtension(state.knownOrders, order);

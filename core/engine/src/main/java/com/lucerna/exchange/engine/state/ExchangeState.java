@@ -13,9 +13,9 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    /** For each open order an expiry, a voided side twice, a deferral and a tie to its position; timers. */
+    /** For each open order a voided side twice, a deferral and a tie to its position; timers. */
     private static final int MAX_TREE_NODE_COUNT =
-            5 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_POSITIONS + EngineLimits.MAX_SESSIONS;
+            4 * EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_POSITIONS + EngineLimits.MAX_SESSIONS;
 
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
 
@@ -283,6 +283,7 @@ public final class ExchangeState {
                 + accounts.getLiveBytes()
                 + knownOrders.getLiveBytes()
                 + ownedOrders.getLiveBytes()
+                + openOrders.getLiveBytes()
                 + stopSides.getLiveBytes()
                 + openOrders.untriggered.retryQueues.getLiveBytes()
                 + openOrders.pendingTrims.getLiveBytes()

@@ -25,7 +25,7 @@ public final class KnownOrders {
     /** Less than the length of a placement, so that batches of any size forget orders faster than they add them. */
     private static final int INPUT_BYTES_PER_FORGOTTEN_ORDER = 16;
 
-    private static final int PREFETCH_GROUP_SIZE = 32;
+    private static final int PREFETCH_GROUP_SIZE = 64;
 
     /** Closed orders that are linked by {@link OrderRecord#ACCOUNT_NEXT}. */
     public record ClosedList(int oldestIndex, int orderCount) {}
@@ -52,6 +52,7 @@ public final class KnownOrders {
     private final BooleanSupplier limitsKnownOrders;
     private final long hashSeed;
     private final Prefetcher prefetcher = new Prefetcher();
+    private final long[] clientIdSlots = new long[PREFETCH_GROUP_SIZE];
 
     private final ClosedOrderQueue closedOrders;
 
@@ -147,7 +148,17 @@ public final class KnownOrders {
         return orderByClientId.getHomeSlot(hashClientId(accountId, id));
     }
 
-    private int hashClientId(int accountId, long id) {
+    /** Returns the same for a {@link #hashClientId hash}. */
+    public long getClientIdSlot(int hash) {
+        return orderByClientId.getHomeSlot(hash);
+    }
+
+    /** Returns the table index of the order that a search for the {@link #hashClientId hash} probably finds, or 0. */
+    public int guessOrderIndex(int hash) {
+        return orderByClientId.guessValue(hash);
+    }
+
+    public int hashClientId(int accountId, long id) {
         return ClientOrderIds.computeHash(hashSeed, accountId, id);
     }
 
@@ -384,8 +395,9 @@ public final class KnownOrders {
         }
         for (int i = 0; i < queue.prefetchedCount; i++) {
             orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
-            prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(queue.getOrder(i))));
+            clientIdSlots[i] = orderByClientId.getHomeSlot(computeClientIdHash(queue.getOrder(i)));
         }
+        prefetcher.touchLines(clientIdSlots, queue.prefetchedCount);
     }
 
     private void addWebOrderCount(long order, int change) {

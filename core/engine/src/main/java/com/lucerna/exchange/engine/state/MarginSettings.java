@@ -129,8 +129,7 @@ public final class MarginSettings {
 
     /** Returns what {@link #getSetting} probably does, without a read of the setting. */
     public long guessSetting(int holderId, int marketId) {
-        long slot = settingByKey.findFirstSlot(computeHash(holderId, marketId));
-        return table.getRecord(slot == HashIndex.NO_SLOT ? NO_INDEX : HashIndex.getValue(slot));
+        return table.getRecord(settingByKey.guessValue(computeHash(holderId, marketId)));
     }
 
     /** Returns the writable setting of an existing holder, and creates it if needed. */

@@ -242,12 +242,6 @@ public final class MarketTriggers {
         return lastPriceOrderCount != 0;
     }
 
-    /** Returns the price nearest to the last one from which a trade reaches an order. The price rises for a buy, and falls for a sell. */
-    public long findLastPriceLimit(int side) {
-        int slot = LAST_PRICE | (side == Sides.BUY ? 0 : FALLING);
-        return getSign(slot) * Math.min(getFirstKey(firingIndexes[slot]), getFirstKey(trailingIndexes[slot]));
-    }
-
     private static long getFirstKey(SortedIndex index) {
         return index.isEmpty() ? Long.MAX_VALUE : index.getFirstMajor();
     }

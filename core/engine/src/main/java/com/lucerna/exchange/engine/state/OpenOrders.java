@@ -3,9 +3,7 @@ package com.lucerna.exchange.engine.state;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.ListSeekIndex;
-import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -35,7 +33,7 @@ public final class OpenOrders {
     /** Over the orders of each side of a position. The list id is the address of the side block. */
     private final ListSeekIndex sideSeekIndex;
 
-    private final SortedIndex orderByExpiry;
+    private final ExpiryQueue expiries;
 
     OpenOrders(
             Store store,
@@ -68,7 +66,7 @@ public final class OpenOrders {
                 OrderRecord.ORDER_ID,
                 OrderRecord.ORDER_ID,
                 EngineLimits.MAX_OPEN_ORDERS);
-        orderByExpiry = new SortedIndex(treeNodes);
+        expiries = new ExpiryQueue(store, knownOrders);
         untriggered = new UntriggeredOrders(store, this, knownOrders, markets, treeNodes);
         pendingTrims = new PendingTrims(store, knownOrders, global);
         voided = new VoidedOrders(
@@ -153,14 +151,13 @@ public final class OpenOrders {
     }
 
     public long getNextExpiryMs() {
-        return orderByExpiry.isEmpty() ? Engine.NO_DEADLINE : orderByExpiry.getFirstMajor();
+        return expiries.getFirstExpiryMs();
     }
 
     /** Returns the expired, voided or invalidated order that is removed next, or no record. */
     public long findNextRemoval(long nowMs, boolean isByMarket) {
-        return !orderByExpiry.isEmpty() && orderByExpiry.getFirstMajor() <= nowMs
-                ? orders.getRecord(orderByExpiry.getFirstValue())
-                : voided.findNextRemoval(isByMarket);
+        long expiredOrder = expiries.findExpiredOrder(nowMs);
+        return expiredOrder != NO_RECORD ? expiredOrder : voided.findNextRemoval(isByMarket);
     }
 
     /** Counts a side's orders that are neither voided nor invalidated. It visits them only while one is invalidated. */
@@ -175,6 +172,22 @@ public final class OpenOrders {
             orderCount += isCancelled(order) ? 0 : 1;
         }
         return orderCount;
+    }
+
+    /** Starts loading the indexes that the removal of an order with an extension touches. It reads that extension. */
+    public void prefetchExtensionRemoval(long order) {
+        ownedOrders.prefetchRemoval(order);
+        expiries.prefetchRemoval(order);
+    }
+
+    /** For tests: returns whether an open order is in the indexes that its extension requires. */
+    public boolean isExtensionIndexed(long order) {
+        return ownedOrders.isListed(order)
+                && (!OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY) || expiries.isQueued(order));
+    }
+
+    long getLiveBytes() {
+        return expiries.getLiveBytes();
     }
 
     /** Opens a writable order that has the highest id of its position. Its extension, if any, must be set. */
@@ -210,9 +223,8 @@ public final class OpenOrders {
         if (OrderExtensionRecord.TRIGGER_KIND.get(knownOrders.getExtension(order)) != 0) {
             addStop(order);
         }
-        long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
-            orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
+            expiries.addOrder(order);
         }
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
             PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), 1);
@@ -348,7 +360,7 @@ public final class OpenOrders {
             untriggered.releaseTrigger(order, market);
         }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
-            orderByExpiry.removeEntry(getExpiryMs(order), OrderRecord.ORDER_ID.get(order));
+            expiries.removeOrder(order);
         }
         long sideBlock = getSideBlock(order);
         boolean isVoided = isVoided(order);

@@ -14,10 +14,9 @@ import java.util.function.IntConsumer;
  * position until it is removed.
  */
 public final class OwnedOrders {
-    static final int ORDER_ID_BITS = 50;
 
-    /** An order has up to two owners, each with an entry in three indexes. */
-    private static final int MAX_NODE_COUNT = 6 * EngineLimits.MAX_OPEN_ORDERS;
+    /** An order has up to two owners, each with an entry in two indexes. */
+    private static final int MAX_NODE_COUNT = 4 * EngineLimits.MAX_OPEN_ORDERS;
 
     private final KnownOrders knownOrders;
     private final Sessions sessions;
@@ -26,10 +25,10 @@ public final class OwnedOrders {
     private final Table nodes;
 
     /**
-     * The major part is the owner: a negated session id, or a group's key and generation. The minor part is the side key, which is
-     * 2 * market id + side, and the order id. So an owner's invalidated orders are its first on each side.
+     * An owner is a negated session id, or a group's key and generation. A side key is 2 * market id + side. An owner's invalidated orders
+     * are the first of each of its lists.
      */
-    private final SortedIndex ordersByOwner;
+    private final OwnedOrderLists lists;
 
     /** An entry (side key, owner) for each side on which an owner has invalidated an order. */
     private final SortedIndex invalidatedSides;
@@ -44,7 +43,7 @@ public final class OwnedOrders {
         this.sessions = sessions;
         this.groups = groups;
         nodes = SortedIndex.createNodeTable(store, MAX_NODE_COUNT);
-        ordersByOwner = new SortedIndex(nodes);
+        lists = new OwnedOrderLists(store, knownOrders.table);
         invalidatedSides = new SortedIndex(nodes);
         invalidatedSidesByAccount = new SortedIndex(nodes);
     }
@@ -85,17 +84,41 @@ public final class OwnedOrders {
 
     /** Stores the group's {@link #isCurrentQuote current} quotes on one side that are not voided, by order id, and returns their count. */
     public int listQuotes(long group, long position, int marketId, int side, long[] quotes) {
-        long owner = packGroupOwner(QuoteGroupRecord.KEY.get(group), QuoteGroupRecord.GENERATION.get(group));
-        int count = ordersByOwner.listValues(
-                owner,
-                packOrderKey(2L * marketId + side, PositionRecord.getVoidOrderId(position, side)),
-                packOrderKey(2L * marketId + side + 1, 0),
-                quotes);
-        for (int i = 0; i < count; i++) {
-            quotes[i] = knownOrders.table.getRecord((int) quotes[i]);
-            OrderRecord.prefetchBothLines(quotes[i]);
-        }
-        return count;
+        long list = lists.findList(getCurrentOwner(group), computeSideKey(marketId, side));
+        return list == NO_RECORD ? 0 : lists.listOrders(list, PositionRecord.getVoidOrderId(position, side), quotes);
+    }
+
+    /** Makes {@link #finishPrefetch} load what the next order of a session with its own scope appends to. */
+    public void requestSessionPrefetch(int sessionId, int marketId, int side) {
+        lists.requestPrefetch(-sessionId, computeSideKey(marketId, side));
+    }
+
+    public void finishPrefetch() {
+        lists.finishPrefetch();
+    }
+
+    /** Starts loading what the removal of an order touches here. It reads the order's extension. */
+    void prefetchRemoval(long order) {
+        long extension = knownOrders.getExtension(order);
+        lists.prefetchChunk(OrderExtensionRecord.SESSION_CHUNK.get(extension));
+        lists.prefetchChunk(OrderExtensionRecord.GROUP_CHUNK.get(extension));
+    }
+
+    /** For tests: returns whether an open order is in the lists of its owners. */
+    boolean isListed(long order) {
+        long extension = knownOrders.getExtension(order);
+        return (OrderExtensionRecord.GROUP_KEY.get(extension) == 0
+                        || lists.isListed(
+                                getGroupOwner(extension),
+                                getSideKey(order),
+                                OrderExtensionRecord.GROUP_CHUNK.get(extension),
+                                order))
+                && (getSessionId(order) == 0
+                        || lists.isListed(
+                                -getSessionId(order),
+                                getSideKey(order),
+                                OrderExtensionRecord.SESSION_CHUNK.get(extension),
+                                order));
     }
 
     /** Counts the fill of an open maker order toward the protection of its group, if it has one. */
@@ -116,9 +139,8 @@ public final class OwnedOrders {
     /** Returns whether an order that the session has invalidated awaits its removal. */
     public boolean hasInvalidatedOrdersOfSession(long session) {
         long owner = -SessionRecord.SESSION_ID.get(session);
-        for (long order = findFirstOrder(owner, 0);
-                order != NO_RECORD;
-                order = findFirstOrder(owner, getSideKey(order) + 1)) {
+        for (long list = lists.findFirstList(owner); list != NO_RECORD; list = lists.findNextList(list)) {
+            long order = lists.getFirstOrder(list);
             if (isInvalidatedBySession(order)) {
                 return true;
             }
@@ -129,9 +151,10 @@ public final class OwnedOrders {
     /** Takes a session from its orders, which stay open. It must have invalidated none of them. */
     public void releaseOrders(long session) {
         long owner = -SessionRecord.SESSION_ID.get(session);
-        for (long order; (order = findFirstOrder(owner, 0)) != NO_RECORD; ) {
-            ordersByOwner.removeEntry(owner, getOrderKey(order));
+        for (long list; (list = lists.findFirstList(owner)) != NO_RECORD; ) {
+            long order = lists.getFirstOrder(list);
             long extension = knownOrders.getExtension(order);
+            lists.removeOrder(OrderExtensionRecord.SESSION_CHUNK.get(extension), order);
             knownOrders.extensions.prepareWrite(extension);
             OrderExtensionRecord.SESSION_ID.set(extension, 0);
             if (OrderExtensionRecord.GROUP_KEY.get(extension) == 0) {
@@ -168,7 +191,7 @@ public final class OwnedOrders {
         }
         long node = invalidatedSides.findHigherNode(2L * cursorMarketId + Sides.SELL, Long.MAX_VALUE);
         node = node == NO_RECORD ? invalidatedSides.getFirstNode() : node;
-        return findFirstOrder(SortedIndex.getMinor(node), SortedIndex.getMajor(node));
+        return lists.getFirstOrder(lists.findList(SortedIndex.getMinor(node), (int) SortedIndex.getMajor(node)));
     }
 
     boolean hasInvalidatedOrders() {
@@ -195,24 +218,26 @@ public final class OwnedOrders {
     }
 
     boolean isEmpty() {
-        return ordersByOwner.isEmpty();
+        return lists.isEmpty();
     }
 
     long getLiveBytes() {
-        return nodes.getLiveBytes() + groups.table.getLiveBytes();
+        return lists.getLiveBytes() + nodes.getLiveBytes() + groups.table.getLiveBytes();
     }
 
-    /** Indexes an order with an owner when it opens or is restored. */
+    /** Indexes an order with an owner when it opens or is restored. Its id must exceed that of every indexed order. */
     void addOrder(long order) {
         long extension = knownOrders.getExtension(order);
         int groupKey = OrderExtensionRecord.GROUP_KEY.get(extension);
         if (groupKey != 0) {
             OrderExtensionRecord.GROUP.set(extension, groups.table.getIndex(groups.claimGroup(groupKey)));
             groups.addQuoteCount(getGroup(order), 1);
-            ordersByOwner.addEntry(getGroupOwner(extension), getOrderKey(order), knownOrders.table.getIndex(order));
+            OrderExtensionRecord.GROUP_CHUNK.set(
+                    extension, lists.addOrder(getGroupOwner(extension), getSideKey(order), order));
         }
         if (getSessionId(order) != 0) {
-            ordersByOwner.addEntry(-getSessionId(order), getOrderKey(order), knownOrders.table.getIndex(order));
+            OrderExtensionRecord.SESSION_CHUNK.set(
+                    extension, lists.addOrder(-getSessionId(order), getSideKey(order), order));
         }
         refreshOwners(order);
     }
@@ -223,10 +248,10 @@ public final class OwnedOrders {
         if (isIndexed) {
             boolean isQuote = OrderExtensionRecord.GROUP_KEY.get(extension) != 0;
             if (isQuote) {
-                ordersByOwner.removeEntry(getGroupOwner(extension), getOrderKey(order));
+                lists.removeOrder(OrderExtensionRecord.GROUP_CHUNK.get(extension), order);
             }
             if (getSessionId(order) != 0) {
-                ordersByOwner.removeEntry(-getSessionId(order), getOrderKey(order));
+                lists.removeOrder(OrderExtensionRecord.SESSION_CHUNK.get(extension), order);
             }
             refreshOwners(order);
             if (isQuote) {
@@ -248,19 +273,19 @@ public final class OwnedOrders {
     }
 
     private void refreshAllSides(long owner, int accountId) {
-        for (long order = findFirstOrder(owner, 0);
-                order != NO_RECORD;
-                order = findFirstOrder(owner, getSideKey(order) + 1)) {
+        for (long list = lists.findFirstList(owner); list != NO_RECORD; list = lists.findNextList(list)) {
+            long order = lists.getFirstOrder(list);
             refreshSide(owner, accountId, getSideKey(order));
             cancelListener.accept(OrderRecord.ACCOUNT_ID.get(order));
         }
     }
 
-    private void refreshSide(long owner, int accountId, long sideKey) {
-        long order = findFirstOrder(owner, sideKey);
-        boolean hasInvalidatedOrder = order != NO_RECORD
-                && getSideKey(order) == sideKey
-                && (owner > 0 ? isInvalidatedByGroup(order) : isInvalidatedBySession(order));
+    private void refreshSide(long owner, int accountId, int sideKey) {
+        long list = lists.findList(owner, sideKey);
+        boolean hasInvalidatedOrder = list != NO_RECORD
+                && (owner > 0
+                        ? isInvalidatedByGroup(lists.getFirstOrder(list))
+                        : isInvalidatedBySession(lists.getFirstOrder(list)));
         long node = invalidatedSides.findHigherNode(sideKey, owner - 1);
         boolean isListed =
                 node != NO_RECORD && SortedIndex.getMajor(node) == sideKey && SortedIndex.getMinor(node) == owner;
@@ -273,14 +298,6 @@ public final class OwnedOrders {
         }
     }
 
-    /** Returns the owner's first order on the first side from {@code minSideKey} on, or no record. */
-    private long findFirstOrder(long owner, long minSideKey) {
-        long node = ordersByOwner.findHigherNode(owner, packOrderKey(minSideKey, 0));
-        return node != NO_RECORD && SortedIndex.getMajor(node) == owner
-                ? knownOrders.table.getRecord(SortedIndex.getValue(node))
-                : NO_RECORD;
-    }
-
     private static long getGroupOwner(long extension) {
         return packGroupOwner(
                 OrderExtensionRecord.GROUP_KEY.get(extension), OrderExtensionRecord.GROUP_GENERATION.get(extension));
@@ -290,16 +307,16 @@ public final class OwnedOrders {
         return (long) groupKey << Integer.SIZE | generation;
     }
 
-    private static long getSideKey(long order) {
-        return 2L * OrderRecord.MARKET_ID.get(order) + OrderRecord.getSide(order);
+    private static long getCurrentOwner(long group) {
+        return packGroupOwner(QuoteGroupRecord.KEY.get(group), QuoteGroupRecord.GENERATION.get(group));
     }
 
-    private static long getOrderKey(long order) {
-        return packOrderKey(getSideKey(order), OrderRecord.ORDER_ID.get(order));
+    private static int getSideKey(long order) {
+        return computeSideKey(OrderRecord.MARKET_ID.get(order), OrderRecord.getSide(order));
     }
 
-    private static long packOrderKey(long sideKey, long orderId) {
-        return sideKey << ORDER_ID_BITS | orderId;
+    private static int computeSideKey(int marketId, int side) {
+        return 2 * marketId + side;
     }
 
     private static long packAccountSide(int accountId, long sideKey) {

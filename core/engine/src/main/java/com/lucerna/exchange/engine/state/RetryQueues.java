@@ -12,7 +12,8 @@ final class RetryQueues {
     // The key's major part has the holder id and the round's high bits, and its minor part the low bits and the order
     // id.
     private static final int HIGH_ROUND_BITS = 37;
-    private static final int LOW_ROUND_BITS = Long.SIZE - 1 - OwnedOrders.ORDER_ID_BITS;
+    private static final int ORDER_ID_BITS = 50;
+    private static final int LOW_ROUND_BITS = Long.SIZE - 1 - ORDER_ID_BITS;
 
     private final KnownOrders knownOrders;
     private final Table nodes;
@@ -100,7 +101,6 @@ final class RetryQueues {
     }
 
     private long packMinor(long order) {
-        return (getRetryRound(order) % (1 << LOW_ROUND_BITS)) << OwnedOrders.ORDER_ID_BITS
-                | OrderRecord.ORDER_ID.get(order);
+        return (getRetryRound(order) % (1 << LOW_ROUND_BITS)) << ORDER_ID_BITS | OrderRecord.ORDER_ID.get(order);
     }
 }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.state;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.memory.RecordType;
 import java.util.List;
@@ -91,6 +92,10 @@ public final class SessionRecord {
             .introduceFields(RulesVersion.V4, STEP_STATE, SUPERSEDED_TIME_MS, SUPERSEDED_ORDER_ID);
 
     private SessionRecord() {}
+
+    public static void prefetchSecondLine(long session) {
+        Prefetcher.touchField(session, SUPERSEDED_ORDER_ID);
+    }
 
     /** Returns the id of the session if it becomes an owner of a new order, and otherwise 0. */
     public static int getOwnerId(long session, boolean hasTrigger) {

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading;
 
-import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Field;
@@ -19,7 +18,10 @@ import com.lucerna.exchange.engine.state.MarginSettings;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.OpenOrders;
+import com.lucerna.exchange.engine.state.OrderExtensionRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.OwnedOrders;
 import com.lucerna.exchange.engine.state.PositionDirectories;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.PositionRows;
@@ -53,6 +55,9 @@ final class InputPrefetcher {
 
     private static final int CAPACITY = WINDOW_COMMAND_COUNT + Limits.MAX_COMMANDS_PER_FRAME;
 
+    /** The attributes of the orders that often have an extension. */
+    private static final int INDEXED_EXTENSION = OrderRecord.HAS_EXPIRY | OrderRecord.HAS_OWNER;
+
     private static final int RECENT_FRAME_BITS = 11;
     private static final int MAX_EXTRA_MAKER_STAGE_COUNT = 8;
 
@@ -66,7 +71,10 @@ final class InputPrefetcher {
     /** Where a new or amended order would rest. */
     private static final Field.Int32 LEVEL_ID = new Field.Int32("levelId", 24);
 
+    /** Of a frame. */
     private static final Field.Int32 COMMAND_COUNT = new Field.Int32("commandCount", 28);
+    /** Of a command, which has no count. */
+    private static final Field.Int32 CLIENT_ID_HASH = new Field.Int32("clientIdHash", 28);
 
     private final InputBuffer input;
     private final long global;
@@ -79,6 +87,10 @@ final class InputPrefetcher {
     private final MakerPrefetcher makers;
     private final SettingsPrefetcher settings;
     private final Prefetcher prefetcher = new Prefetcher();
+    private final OpenOrders openOrders;
+    private final OwnedOrders ownedOrders;
+    private final long[] clientIdSlots = new long[CAPACITY];
+    private int clientIdCount;
 
     // The addresses of four lists of entries, and of their ends.
     private final long frames;
@@ -97,6 +109,7 @@ final class InputPrefetcher {
     private final Runnable[] stages = {
         this::prefetchSessionsAndLevels,
         this::prefetchAccountsAndOrders,
+        this::prefetchIndexesOfPlacements,
         this::prefetchDirectories,
         this::prefetchPositionsAndNewOrders,
         this::prefetchNeighbours,
@@ -114,6 +127,8 @@ final class InputPrefetcher {
         markets = state.markets;
         sums = state.marginSums;
         knownOrders = state.knownOrders;
+        openOrders = state.openOrders;
+        ownedOrders = state.ownedOrders;
         ordersAddress = knownOrders.table.getAddress();
         makers = new MakerPrefetcher(state);
         settings = makers.getSettingsPrefetcher();
@@ -217,20 +232,51 @@ final class InputPrefetcher {
             if (orderId != 0) {
                 TARGET.set(entry, orderById.getBucket(orderId));
                 IndexArray.touchSlot(TARGET.get(entry));
-            } else {
-                TARGET.set(entry, getClientIdSlot(entry));
-                prefetcher.touchLine(TARGET.get(entry));
             }
         }
     }
 
     private void prefetchTargets(long firstEntry, long endEntry) {
         for (long entry = firstEntry; entry < endEntry; entry += ENTRY_BYTES) {
-            // A bucket and a hash slot both start with the order's index.
-            long order = getOrder(UnsafeApi.getInt(TARGET.get(entry)));
-            TARGET.set(entry, order);
-            OrderRecord.prefetchBothLines(order);
+            if (WireFields.ORDER_ID.get(MESSAGE.get(entry)) != 0) {
+                setTargetOrder(entry, UnsafeApi.getInt(TARGET.get(entry)));
+            } else {
+                requestClientIdSlot(entry);
+            }
         }
+    }
+
+    private void setTargetOrder(long entry, int orderIndex) {
+        TARGET.set(entry, getOrder(orderIndex));
+        OrderRecord.prefetchBothLines(getOrder(orderIndex));
+    }
+
+    /** Stores the hash of the entry's client order id, which is 0 if it has no valid one. */
+    private void requestClientIdSlot(long entry) {
+        long id = input.loadClientOrderId(MESSAGE.get(entry));
+        int hash = id == NO_RECORD ? 0 : knownOrders.hashClientId(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)), id);
+        CLIENT_ID_HASH.set(entry, hash);
+        clientIdSlots[clientIdCount++] = knownOrders.getClientIdSlot(hash);
+    }
+
+    /** Loads the second cache line of sessions that need it, and what orders with a client order id or an owning session look up. */
+    private void prefetchIndexesOfPlacements() {
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            long message = MESSAGE.get(entry);
+            long session = SESSION.get(entry);
+            if (WireFields.hasText(message)) {
+                requestClientIdSlot(entry);
+                SessionRecord.prefetchSecondLine(session);
+            }
+            if (SessionRecord.HAS_SESSION_SCOPE.get(session) != 0) {
+                ownedOrders.requestSessionPrefetch(
+                        SessionRecord.SESSION_ID.get(session), getMarketId(message), getSide(message));
+                SessionRecord.prefetchSecondLine(session);
+            }
+        }
+        prefetcher.touchLines(clientIdSlots, clientIdCount);
+        clientIdCount = 0;
+        ownedOrders.finishPrefetch();
     }
 
     private void prefetchAccountsAndOrders() {
@@ -270,14 +316,14 @@ final class InputPrefetcher {
         prefetchNewOrders();
     }
 
-    /** Steps past a newer order in the same bucket. */
+    /** Steps past a newer order in the same bucket, or takes the order from the index of client order ids. */
     private void followIdChains(long firstEntry, long endEntry) {
         for (long entry = firstEntry; entry < endEntry; entry += ENTRY_BYTES) {
-            long order = TARGET.get(entry);
             long orderId = WireFields.ORDER_ID.get(MESSAGE.get(entry));
-            if (OrderRecord.ORDER_ID.get(order) > orderId && orderId != 0) {
-                TARGET.set(entry, getOrder(OrderRecord.ID_CHAIN_NEXT.get(order)));
-                OrderRecord.prefetchBothLines(TARGET.get(entry));
+            if (orderId == 0) {
+                setTargetOrder(entry, knownOrders.guessOrderIndex(CLIENT_ID_HASH.get(entry)));
+            } else if (OrderRecord.ORDER_ID.get(TARGET.get(entry)) > orderId) {
+                setTargetOrder(entry, OrderRecord.ID_CHAIN_NEXT.get(TARGET.get(entry)));
             }
         }
     }
@@ -293,9 +339,6 @@ final class InputPrefetcher {
         }
         for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
             long message = MESSAGE.get(entry);
-            if (WireFields.hasText(message)) {
-                prefetcher.touchLine(getClientIdSlot(entry));
-            }
             int attributes = OrderRecord.packAttributes(0, 0, WireFields.FLAGS.get(message), 0);
             Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
             if (market == null) {
@@ -338,6 +381,9 @@ final class InputPrefetcher {
     private void prefetchBookRemoval(long order) {
         Prefetcher.touchRecord(accounts.getPositionAt(OrderRecord.POSITION.get(order)));
         markets.prefetchBookRemoval(order);
+        if (OrderRecord.hasAttribute(order, INDEXED_EXTENSION)) {
+            OrderExtensionRecord.prefetchBothLines(knownOrders.getExtension(order));
+        }
     }
 
     private void prefetchRestLevel(long entry, int bookId, int priceTicks) {
@@ -357,6 +403,9 @@ final class InputPrefetcher {
             sums.prefetchRows(getOrderAccount(TARGET.get(entry)));
         }
         for (long entry = cancels; entry < cancelsEnd; entry += ENTRY_BYTES) {
+            if (OrderRecord.hasAttribute(TARGET.get(entry), INDEXED_EXTENSION)) {
+                openOrders.prefetchExtensionRemoval(TARGET.get(entry));
+            }
             long account = getOrderAccount(TARGET.get(entry));
             if (MarginSums.hasExposureRows(account)) {
                 PositionRows.prefetchRows(account);
@@ -386,14 +435,6 @@ final class InputPrefetcher {
                         OrderRecord.ACCOUNT_ID.get(order), OrderRecord.MARKET_ID.get(order), /* keyId= */ 0);
             }
         }
-    }
-
-    /** Returns where the search for the entry's client order id starts, or a zero record if it has no valid one. */
-    private long getClientIdSlot(long entry) {
-        long id = input.loadClientOrderId(MESSAGE.get(entry));
-        return id == NO_RECORD
-                ? getOrder(NO_INDEX)
-                : knownOrders.getClientIdSlot(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)), id);
     }
 
     private long getOrderAccount(long order) {

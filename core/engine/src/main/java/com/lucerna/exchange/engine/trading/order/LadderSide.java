@@ -2,6 +2,11 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.KnownOrders;
+import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OwnedOrders;
 import com.lucerna.exchange.engine.state.Sides;
@@ -31,11 +36,16 @@ final class LadderSide {
     long addedLots;
 
     private final long[] quotes = new long[QuoteLimits.MAX_LEVELS];
+    private int quoteCount;
     private final OwnedOrders ownedOrders;
+    private final KnownOrders knownOrders;
+    private final Markets markets;
 
-    LadderSide(int side, OwnedOrders ownedOrders) {
+    LadderSide(int side, ExchangeState state) {
         this.side = side;
-        this.ownedOrders = ownedOrders;
+        ownedOrders = state.ownedOrders;
+        knownOrders = state.knownOrders;
+        markets = state.markets;
     }
 
     void addLevel(int levelPriceTicks, int levelLots) {
@@ -43,12 +53,27 @@ final class LadderSide {
         lots[levelCount++] = levelLots;
     }
 
+    /** Finds the present quotes, and starts loading them. */
+    void listQuotes(long group, long position, int marketId) {
+        quoteCount = ownedOrders.listQuotes(group, position, marketId, side, quotes);
+    }
+
+    /** Starts loading the extensions of the listed quotes, and the price levels of the quotes and of the requested levels. */
+    void prefetchLevels(int marketId) {
+        for (int i = 0; i < quoteCount; i++) {
+            Prefetcher.touchRecord(knownOrders.getExtension(quotes[i]));
+            markets.prefetchBookRemoval(quotes[i]);
+        }
+        for (int level = 0; level < levelCount; level++) {
+            markets.prefetchLevel(markets.guessLevelId(BookSide.getBookId(marketId, side), priceTicks[level]));
+        }
+    }
+
     /**
      * A quote of {@code sessionId} serves the level at its price, or else the best level that is left. A quote with a fill
      * can only stay or shrink, so that an order's fills have one price.
      */
-    void planChanges(long group, long position, int marketId, int sessionId) {
-        int quoteCount = ownedOrders.listQuotes(group, position, marketId, side, quotes);
+    void planChanges(int sessionId) {
         addedCount = levelCount - quoteCount;
         addedLots = 0;
         for (int level = 0; level < levelCount; level++) {
@@ -84,6 +109,14 @@ final class LadderSide {
         }
     }
 
+    int findMaxLots() {
+        int maxLots = 0;
+        for (int level = 0; level < levelCount; level++) {
+            maxLots = Math.max(maxLots, lots[level]);
+        }
+        return maxLots;
+    }
+
     private boolean isReusable(long quote, int sessionId) {
         return ownedOrders.getSessionId(quote) == sessionId && !ownedOrders.isInvalidated(quote);
     }
@@ -96,18 +129,14 @@ final class LadderSide {
                 || OrderRecord.getRemainingLots(quote) < lots[level];
     }
 
-    /** Returns the level at a price, or -1. */
+    /** Returns the level at a price, or -1. The branches of a usual binary search would be unpredictable. */
     private int findLevel(int targetTicks) {
-        int low = 0;
-        int high = levelCount;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (Sides.getSign(side) * (priceTicks[middle] - targetTicks) > 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+        int sign = Sides.getSign(side);
+        int level = 0;
+        for (int count = levelCount; count > 0; count >>>= 1) {
+            int isBetterMask = (sign * (targetTicks - priceTicks[level + (count >>> 1)])) >> 31;
+            level += ((count + 1) >>> 1) & isBetterMask;
         }
-        return low < levelCount && priceTicks[low] == targetTicks ? low : -1;
+        return level < levelCount && priceTicks[level] == targetTicks ? level : -1;
     }
 }

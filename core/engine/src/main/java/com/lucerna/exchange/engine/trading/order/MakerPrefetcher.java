@@ -2,11 +2,13 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OpenOrders;
@@ -24,6 +26,7 @@ public final class MakerPrefetcher {
     private final MarginSums sums;
     private final SettingsPrefetcher settings;
     private final OpenOrders openOrders;
+    private final KnownOrders knownOrders;
     private final SequentialIdIndex orderById;
     private final long ordersAddress;
 
@@ -49,6 +52,7 @@ public final class MakerPrefetcher {
         sums = state.marginSums;
         settings = new SettingsPrefetcher(state);
         openOrders = state.openOrders;
+        knownOrders = state.knownOrders;
         orderById = state.knownOrders.orderById;
         ordersAddress = state.knownOrders.table.getAddress();
         books = new BookSide[MAX_TAKER_COUNT];
@@ -148,5 +152,6 @@ public final class MakerPrefetcher {
         PositionRecord.prefetchBothLines(openOrders.getPosition(maker));
         orderById.prefetchBucket(OrderRecord.ORDER_ID.get(maker));
         PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, maker);
+        Prefetcher.touchRecord(knownOrders.getExtension(maker));
     }
 }

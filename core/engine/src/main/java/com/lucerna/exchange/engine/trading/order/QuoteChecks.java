@@ -121,18 +121,14 @@ final class QuoteChecks {
             return ResultCode.POSITION_LIMIT_EXCEEDED;
         }
         if (!margin.canAddOpenLots(account, position, market, side, ladder.addedLots)
-                || !passesFillChecks(ladder, position, market)) {
+                || !passesFillChecks(ladder, bestTicks, position, market)) {
             return ResultCode.INSUFFICIENT_MARGIN;
         }
         return tryClearBook(market, side, bestTicks, groupKey) ? ResultCode.OK : ResultCode.POST_ONLY_WOULD_CROSS;
     }
 
     private ResultCode checkRisk(LadderSide ladder, int accountId, long position, Market market) {
-        int maxLots = 0;
-        for (int level = 0; level < ladder.levelCount; level++) {
-            maxLots = Math.max(maxLots, ladder.lots[level]);
-        }
-        largestQuote.setTerms(accountId, ladder.side, 0, maxLots, 0);
+        largestQuote.setTerms(accountId, ladder.side, 0, ladder.findMaxLots(), 0);
         return risk.checkOrder(largestQuote, ladder.addedLots, position, market);
     }
 
@@ -149,7 +145,11 @@ final class QuoteChecks {
                 || counters.getFeeCash() > EngineLimits.BALANCE_LIMIT;
     }
 
-    private boolean passesFillChecks(LadderSide ladder, long position, Market market) {
+    private boolean passesFillChecks(LadderSide ladder, int bestTicks, long position, Market market) {
+        // An order of the most lots at the best entering price can have each fill of any entering level.
+        if (margin.coversAllFills(position, market, ladder.side, bestTicks, ladder.findMaxLots())) {
+            return true;
+        }
         for (int level = 0; level < ladder.levelCount && !market.hasMode(MarketMode.POST_ONLY); level++) {
             int priceTicks = ladder.priceTicks[level];
             int lots = ladder.lots[level];

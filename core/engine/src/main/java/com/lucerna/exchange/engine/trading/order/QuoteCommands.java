@@ -52,8 +52,8 @@ public final class QuoteCommands {
         this.result = result;
         this.budget = budget;
         checks = new QuoteChecks(state, margin, remover, budget, counters, orders.entryChecks.risk);
-        bids = new LadderSide(Sides.BUY, state.ownedOrders);
-        asks = new LadderSide(Sides.SELL, state.ownedOrders);
+        bids = new LadderSide(Sides.BUY, state);
+        asks = new LadderSide(Sides.SELL, state);
     }
 
     public ResultCode replaceQuotes(long session, int accountId, MassQuoteDecoder command) {
@@ -84,8 +84,12 @@ public final class QuoteCommands {
         int sessionId = SessionRecord.getOwnerId(session, /* hasTrigger= */ false);
         long group = groups.getGroup(groupKey);
         long position = state.accounts.getPosition(accountId, market.id);
-        bids.planChanges(group, position, market.id, sessionId);
-        asks.planChanges(group, position, market.id, sessionId);
+        bids.listQuotes(group, position, market.id);
+        asks.listQuotes(group, position, market.id);
+        bids.prefetchLevels(market.id);
+        asks.prefetchLevels(market.id);
+        bids.planChanges(sessionId);
+        asks.planChanges(sessionId);
         int addedCount = bids.addedCount + asks.addedCount;
         if (!budget.claimQuoteRemovals(-addedCount)) {
             return ResultCode.LIMIT_EXCEEDED;

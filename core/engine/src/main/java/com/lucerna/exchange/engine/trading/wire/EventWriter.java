@@ -68,7 +68,7 @@ public final class EventWriter {
 
     private static final int SHORT_ORDER_LENGTH = OrderEventEncoder.stopFlagsEncodingOffset();
 
-    /** A window cannot downgrade its events, so rules version 5 writes that of a stop in its own layout. */
+    /** Rules version 5 writes the event of a stop in its own layout, which saves a downgrade. */
     private static final int EXTREME_PRICE_VERSION = OrderEventDecoder.extremePriceTicksSinceVersion();
 
     private static final int EARLIER_STOP_HEADER =
