@@ -232,6 +232,7 @@ test("ends a period with the candle that REST returns", async () => {
 test("has called every route", () => {
   const sources = [
     "server/WebApi",
+    "server/KeyRoutes",
     "history/AccountHistoryEndpoints",
     "history/MarketHistoryEndpoints",
     "history/CandleEndpoints",
