@@ -121,7 +121,6 @@ final class FeatureFaultTest {
         exchange.start();
         administer(new AdminCommands()
                 .setMarket(TestExchange.createMarket(MARKET_ID, SYMBOL, 0))
-                .setMaxIndexMove(MARKET_ID, TestExchange.UNLIMITED_INDEX_MOVE_PPM)
                 .setAccount(ORACLE_ID, 0, 0)
                 .issueKey(ORACLE_ID, ORACLE_ID, Set.of(Scope.ORACLE)));
         makerId = createTrader(AMPLE_DEPOSIT);
@@ -159,6 +158,8 @@ final class FeatureFaultTest {
 
         PriceCrash upgradedCrash = prepareCrash();
         upgradeWithoutAFollower();
+        // The upgrade has raised the rules to a version with the index guard.
+        administer(new AdminCommands().setMaxIndexMove(MARKET_ID, TestExchange.UNLIMITED_INDEX_MOVE_PPM));
         checkCrash(upgradedCrash, () -> processes.pauseNode(cluster.waitForLeader()));
         waitForFunding();
         cluster.listOperators().forEach(processes::resumeNode);
