@@ -57,5 +57,5 @@ Version 7 clears them (`stopsThatTheScanFiresSpendNoStepsOfTheNextBatch`). Versi
 ## What is left
 
 - **Voiding has no bound in time.** A mass cancel of all markets, or a timer, takes two tree insertions for each side with orders, up to 4,096 sides for an account. It cannot wait for a slice, because the orders must not trade. An order id for each account would make it constant, but margin sums and reads would all have to respect it.
-  It uses no heap, and each side needs a new order for the next time.
+  The timers of 4,000 accounts with both sides of 160 markets took 0.53 to 0.63 s in one batch. That uses no heap, and each side needs a new order for the next time.
 - The asserted bound is loose: 3 million outputs for the largest batch. Empty mass quotes can reach about a third of that.

@@ -374,6 +374,11 @@ public record Rules(int version) {
         return version >= RulesVersion.V6;
     }
 
+    /** A withheld stop that a price reaches stays due, and fires if the clocks then agree that it has not expired. */
+    public boolean latchesWithheldTriggers() {
+        return version >= RulesVersion.V7;
+    }
+
     /** A batch removes the fired stops that rest although a trading state forbids them to trade. */
     public boolean removesRestrictedStops() {
         return version >= RulesVersion.V6;

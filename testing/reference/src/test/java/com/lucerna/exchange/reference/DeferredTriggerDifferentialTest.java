@@ -45,6 +45,7 @@ final class DeferredTriggerDifferentialTest {
 
     private static void compareEngines(int seed, long firstIndexTimeoutMs) {
         compareEngines(seed, firstIndexTimeoutMs, RulesVersion.V4);
+        compareEngines(seed, firstIndexTimeoutMs, RulesVersion.V6);
         compareEngines(seed, firstIndexTimeoutMs, RulesVersion.CURRENT);
     }
 
@@ -59,7 +60,10 @@ final class DeferredTriggerDifferentialTest {
                 if (draws.drawChance(0.15)) {
                     driver.setClockOffsets(0, draws.pickOne(0, 0, 3_000));
                 }
-                if (draws.drawChance(0.01) && executor.getMinRulesVersion() <= RulesVersion.V3) {
+                // The rules never fall from version 7.
+                if (draws.drawChance(0.01)
+                        && rulesVersion <= RulesVersion.V6
+                        && executor.getMinRulesVersion() <= RulesVersion.V3) {
                     executor.setRulesVersion(RulesVersion.V3);
                     driver.executeInputs();
                     executor.setRulesVersion(rulesVersion);

@@ -133,18 +133,50 @@ final class ReturningPriceScenarioTest extends ScenarioSupport {
 
     /** The clocks disagree about the stop's expiry during the spike, and then agree that it has not expired. */
     @Test
-    @ExpectedFailure(bug = "r6-k15-stop-misses-price-within-batch", message = "position after the clocks agree")
     void withheldStopSeesAPriceThatHasReturned() {
+        reachWithheldStop();
+        assertThat(getPositionLots(C)).as("position while the clocks disagree").isZero();
+
+        driver.setClockOffsets(0, 0);
+        reportInOneBatch(100);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(C)).as("position after the clocks agree").isEqualTo(-1);
+    }
+
+    @Test
+    void withheldStopThatHasExpiredDoesNotFire() {
+        reachWithheldStop();
+
+        driver.setClockOffsets(200, 200);
+        reportInOneBatch(100);
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(C)).isZero();
+        assertThat(driver.queryAccount(C).openOrderCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HALTED, 0", "CANCEL_ONLY, -1"})
+    void onlyAHaltDiscardsThePriceOfAWithheldStop(MarketMode mode, long expectedLots) {
+        reachWithheldStop();
+
+        driver.administerExchange(Commands.encodeMarketMode(1, mode));
+        driver.setClockOffsets(0, 0);
+        driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
+        reportInOneBatch(100);
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(C)).isEqualTo(expectedLots);
+    }
+
+    private void reachWithheldStop() {
         OrderRequest stop = createStop(99, 0);
         stop.timeInForce = TimeInForce.GTD;
         stop.expireTimeMs = driver.getTimeMs() + 100;
         assertThat(driver.sendCommand(C, stop.encodeCommand()).status()).isEqualTo(OrderStatus.UNTRIGGERED);
         driver.setClockOffsets(0, 200);
         reportInOneBatch(98, 100);
-        driver.setClockOffsets(0, 0);
-        reportInOneBatch(100);
         driver.drainPendingWork();
-        assertThat(getPositionLots(C)).as("position after the clocks agree").isEqualTo(-1);
     }
 
     @Test

@@ -54,6 +54,9 @@ public final class OrderExtensionRecord {
     /** The best price that a trailing stop has followed, or 0 before its activation. */
     public static final Field.Int32 EXTREME_TICKS = LAYOUT.addInt32("extremeTicks");
 
+    /** Whether a price reached the trigger while the order was withheld. It then fires at any price. */
+    public static final Field.Uint8 IS_TRIGGER_LATCHED = LAYOUT.addUint8("isTriggerLatched");
+
     // The wire values of StopFlags.
     public static final int LAST_PRICE = 1;
     public static final int PRICE_PROTECT = 1 << 1;
@@ -75,7 +78,9 @@ public final class OrderExtensionRecord {
                     STOP_FLAGS,
                     CALLBACK_PPM,
                     EXTREME_TICKS,
-                    FIRST_PRICE_NUMBER))
+                    FIRST_PRICE_NUMBER,
+                    IS_TRIGGER_LATCHED))
+            .introduceFields(RulesVersion.V7, IS_TRIGGER_LATCHED)
             .introduceFields(RulesVersion.V6, FIRST_PRICE_NUMBER)
             .introduceFields(RulesVersion.V5, STOP_FLAGS, CALLBACK_PPM, EXTREME_TICKS)
             .introduceFields(RulesVersion.V5, KEY_ID, SESSION_ID, GROUP_KEY, GROUP_GENERATION)

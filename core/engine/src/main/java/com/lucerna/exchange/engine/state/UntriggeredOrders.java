@@ -86,8 +86,22 @@ public final class UntriggeredOrders {
         return retryQueues.findOrderAfterHolder(holderId, maxRound);
     }
 
+    public boolean isTriggerLatched(long order) {
+        return OrderExtensionRecord.IS_TRIGGER_LATCHED.get(knownOrders.getExtension(order)) != 0;
+    }
+
+    public void setTriggerLatched(long order, boolean isLatched) {
+        if (isLatched != isTriggerLatched(order)) {
+            knownOrders.extensions.prepareWrite(knownOrders.getExtension(order));
+            OrderExtensionRecord.IS_TRIGGER_LATCHED.set(knownOrders.getExtension(order), isLatched ? 1 : 0);
+        }
+    }
+
     /** A deferred order sees only the present price. */
     public boolean isTriggerReached(long order, Market market) {
+        if (isTriggerLatched(order)) {
+            return true;
+        }
         long extension = knownOrders.getExtension(order);
         return isDeferred(order)
                 ? market.triggers.isFiringAtPresentPrice(extension)

@@ -135,7 +135,13 @@ public final class BatchExecutor {
         GlobalRecord.POSITION.set(state.global, position);
         boolean hasInputs = context.input.countMessages(list, length) > 0;
         boolean wasInGracePeriod = OutageGrace.isActive(state);
+        long previousLatestMs = RuleClocks.getLatestMs(state.global);
         advanceClocks(timeMs, list + MessageList.LENGTH_BYTES, hasInputs ? list + length : list);
+        if (RuleClocks.getLatestMs(state.global) < previousLatestMs
+                && state.getRules().latchesWithheldTriggers()) {
+            // A latched stop may no longer be withheld.
+            triggers.beginRetryRound();
+        }
         previousServedTimeMs = OutageGrace.recordService(state);
         if (wasInGracePeriod && !OutageGrace.isActive(state) && state.getRules().waitsForPricesAfterOutage()) {
             triggers.beginRetryRound();

@@ -70,6 +70,7 @@ final class Order {
     OrderReason closeReason = OrderReason.PLACED;
     boolean hasTriggered;
     boolean isDeferred;
+    boolean isTriggerLatched;
     long deferralRound;
     /** For an order that waits behind queued prices, the number of the first later price, or else 0. */
     long firstPriceNumber;
@@ -181,7 +182,7 @@ final class Order {
     }
 
     boolean isTriggerReached() {
-        return computeFiringOvershoot() >= 0;
+        return isTriggerLatched || computeFiringOvershoot() >= 0;
     }
 
     void waitBehindQueue() {

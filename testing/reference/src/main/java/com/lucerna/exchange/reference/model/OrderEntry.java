@@ -532,7 +532,12 @@ final class OrderEntry {
                 && order.market.isLive(state.steadyMs)
                 && order.isTriggerReached()
                 && (state.getUncertaintyMs() == 0
-                        || registry.findLapseReason(order).isEmpty());
+                        || registry.findLapseReason(order).isEmpty()
+                        || latchesTrigger(order));
+    }
+
+    private boolean latchesTrigger(Order order) {
+        return state.hasRules(RulesVersion.V7) && order.isExpired(state.latestMs) && !matching.isRemovable(order);
     }
 
     /** Returns the orders that were deferred in an earlier round, in the order of their retries. */
@@ -582,6 +587,7 @@ final class OrderEntry {
 
     void fireTriggers() {
         int budget = TRIGGER_BUDGET;
+        int latchCount = 0;
         followPrices();
         for (List<Order> dueOrders = findDueTriggers();
                 budget > 0 && !dueOrders.isEmpty();
@@ -592,6 +598,7 @@ final class OrderEntry {
                     .orElse(dueOrders.getFirst());
 
             state.triggerCursor = state.hasRules(RulesVersion.V3) ? order.market.id : 0;
+            budget += latchesTrigger(order) && ++latchCount <= 1_024 ? TRIGGER_COST : 0;
             budget -= TRIGGER_COST + STEP_COST * fireTrigger(order);
         }
         budget = state.hasRules(RulesVersion.V6) ? TRIGGER_BUDGET : budget;
@@ -636,6 +643,11 @@ final class OrderEntry {
     /** Returns the cost. */
     private int retryOrder(Order order) {
         PriceQueues.dropSeenPrices(state, order.market);
+        order.isTriggerLatched &= order.market.mode != MarketMode.HALTED;
+        if (order.isTriggerLatched && !isDue(order)) {
+            matching.deferOrder(order);
+            return TRIGGER_COST;
+        }
         if (order.isDeferred && order.isReachedByQueue() && !isDue(order)) {
             if (order.firstPriceNumber == 0) {
                 order.waitBehindQueue();
@@ -691,6 +703,11 @@ final class OrderEntry {
     }
 
     private int enterStop(Order order) {
+        order.isTriggerLatched = latchesTrigger(order);
+        if (order.isTriggerLatched) {
+            matching.deferOrder(order);
+            return 0;
+        }
         Optional<OrderReason> lapseReason = registry.findLapseReason(order);
         if (lapseReason.isPresent()) {
             registry.removeOrder(order, lapseReason.get());

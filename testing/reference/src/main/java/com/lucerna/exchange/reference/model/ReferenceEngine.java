@@ -115,7 +115,9 @@ public final class ReferenceEngine implements BatchExecutor {
         state.adminOutputCount = 0;
         state.setWorkBudgets(0, 0);
         List<EncodedMessage> messages = EncodedMessage.splitList(inputs).orElse(List.of());
+        long previousLatestMs = state.latestMs;
         clocks.advanceClocks(timeMs, messages);
+        state.retryRound += state.hasRules(RulesVersion.V7) && state.latestMs < previousLatestMs ? 1 : 0;
         pricing.applyScheduledFunding();
         timers.fireTimers();
         margins.releaseChangedAccounts();

@@ -21,6 +21,7 @@ import com.lucerna.exchange.engine.state.UntriggeredOrders;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.StopPrices;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ public final class Triggers {
     private static final int STEP_COST = 8;
     private static final int TRAILING_MOVES_PER_SLICE = 1_024;
     private static final int READY_ORDERS_PER_SLICE = 1_024;
+    private static final int FREE_LATCHES_PER_SLICE = 1_024;
 
     /** Bounds the work with which one account can delay the risk scan. */
     private static final int MAX_STOPS_BEFORE_LIQUIDATION = 256;
@@ -116,6 +118,7 @@ public final class Triggers {
         if (mayHaveDueOrders) {
             followPrices();
         }
+        int latchCount = 0;
         while (budget > 0 && mayHaveDueOrders) {
             long order = findNextDueOrder();
             if (order == NO_RECORD) {
@@ -126,7 +129,9 @@ public final class Triggers {
             if (state.getRules().rotatesTriggerMarkets()) {
                 GlobalRecord.TRIGGER_CURSOR.set(state.global, market.id);
             }
-            budget -= ORDER_COST + STEP_COST * fireOrder(order, market);
+            boolean isFree = latchCount < FREE_LATCHES_PER_SLICE && latchesTrigger(order);
+            latchCount += isFree ? 1 : 0;
+            budget -= (isFree ? 0 : ORDER_COST) + STEP_COST * fireOrder(order, market);
         }
         boolean rotatesRetries = state.getRules().rotatesRetries();
         budget = rotatesRetries ? SLICE_BUDGET : budget;
@@ -246,6 +251,14 @@ public final class Triggers {
     private int retryOrder(long order) {
         Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
         UntriggeredOrders untriggered = state.openOrders.untriggered;
+        if (market.hasMode(MarketMode.HALTED)) {
+            // A halt discards the past prices, which may be wrong.
+            untriggered.setTriggerLatched(order, false);
+        } else if (untriggered.isTriggerLatched(order)
+                && (!market.isLive(state.getSteadyMs()) || skipWithheldOrder(order))) {
+            deferOrder(order, market);
+            return 0;
+        }
         if (untriggered.isDeferred(order)
                 && market.triggers.isReachedByQueue(state.knownOrders.getExtension(order))
                 && !(isTriggerReached(order, market) && !skipWithheldOrder(order))) {
@@ -269,10 +282,12 @@ public final class Triggers {
         state.openOrders.untriggered.setRetryRound(order, market, GlobalRecord.RETRY_ROUND.get(state.global) + 1);
     }
 
-    /** Returns whether an unconfirmed step withholds the order, and if so records the time of the skip. */
+    /** Returns whether the order is not due because the clocks disagree, and if so records the time of the skip. */
     private boolean skipWithheldOrder(long order) {
         long latestMs = RuleClocks.getLatestMs(state.global);
-        if (!RuleClocks.withholdsOrders(state) || state.openOrders.canTrade(order, latestMs)) {
+        long expiredByMs =
+                state.getRules().latchesWithheldTriggers() ? RuleClocks.getEarliestMs(state.global) : latestMs;
+        if (!RuleClocks.withholdsOrders(state) || state.openOrders.canTrade(order, expiredByMs)) {
             return false;
         }
         skipTimeMs = latestMs;
@@ -322,8 +337,20 @@ public final class Triggers {
         return NO_RECORD;
     }
 
+    private boolean latchesTrigger(long order) {
+        return state.getRules().latchesWithheldTriggers()
+                && !state.openOrders.canTrade(order, RuleClocks.getLatestMs(state.global))
+                && state.openOrders.canTrade(order, RuleClocks.getEarliestMs(state.global));
+    }
+
     /** Returns the number of steps. */
     private int fireOrder(long order, Market market) {
+        boolean isWithheld = latchesTrigger(order);
+        state.openOrders.untriggered.setTriggerLatched(order, isWithheld);
+        if (isWithheld) {
+            deferOrder(order, market);
+            return 0;
+        }
         if (!state.openOrders.canTrade(order, RuleClocks.getLatestMs(state.global))) {
             remover.removeVoidedOrExpired(order, market);
             return 0;
