@@ -348,6 +348,10 @@ public final class ReferenceEngine implements BatchExecutor {
         if (rulesVersion < RulesVersion.V6) {
             state.sessions.forEach(session -> session.disconnectTimeMs = 0);
         }
+        if (rulesVersion < RulesVersion.V7) {
+            // A test can select earlier rules after its set-up.
+            state.markets.values().forEach(market -> market.guard.maxMovePpm = 0);
+        }
         state.rulesVersion = rulesVersion;
         clocks.applyRulesVersion();
 
