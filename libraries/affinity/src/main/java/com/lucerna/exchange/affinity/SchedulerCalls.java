@@ -49,6 +49,9 @@ final class SchedulerCalls {
     private static final int SCHED_FIFO = 1;
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
+    private static final int PRIO_PROCESS = 0;
+    private static final MethodHandle SET_PRIORITY = linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+
     private SchedulerCalls() {}
 
     /** Reads the id from {@code /proc}, because glibc has {@code gettid} only from version 2.30. */
@@ -114,6 +117,11 @@ final class SchedulerCalls {
             attributes.set(JAVA_INT, PRIORITY_OFFSET, 1);
             return invokeFunction(SYSTEM_CALL, SCHED_SETATTR_NUMBER, 0L, attributes, 0L, 0L) == 0;
         }
+    }
+
+    /** Sets the nice value of the calling thread alone, as Linux defines this call. Returns false if it is higher already. */
+    static boolean raiseNiceValue(int niceValue) {
+        return invokeFunction(SET_PRIORITY, PRIO_PROCESS, 0, niceValue) == 0;
     }
 
     private static int invokeFunction(MethodHandle function, Object... arguments) {

@@ -39,6 +39,21 @@ class SchedulerCallsTest {
         });
     }
 
+    @Test
+    void raisesTheNiceValueOfTheCallingThreadOnly() throws Exception {
+        Callable<String> niceValueReader =
+                () -> Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1)[18];
+        String initialValue = callOnNewThread(niceValueReader);
+
+        String raisedValue = callOnNewThread(() -> {
+            assertThat(SchedulerCalls.raiseNiceValue(19)).isTrue();
+            return niceValueReader.call();
+        });
+
+        assertThat(raisedValue).isEqualTo("19");
+        assertThat(callOnNewThread(niceValueReader)).isEqualTo(initialValue);
+    }
+
     /** A real-time I/O class would starve the other users of the disk. */
     @Test
     void keepsTheIoOfARealTimeThreadInTheBestEffortClass() throws Exception {

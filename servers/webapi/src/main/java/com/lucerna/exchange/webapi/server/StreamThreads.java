@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.server;
 
+import com.lucerna.exchange.affinity.LowPriority;
 import com.lucerna.exchange.transport.Processors;
 import com.lucerna.exchange.transport.netty.EventLoops;
 import io.netty.channel.Channel;
@@ -10,16 +11,22 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The threads that own the connections which may take market streams. They leave half of the cores to the orders. */
+/**
+ * The threads that own the connections which may take market streams. They have a low priority, so that they can
+ * use all cores of a small host without delaying its orders.
+ */
 final class StreamThreads implements AutoCloseable {
     private static final int MAX_THREAD_COUNT = 8;
 
     private final EventLoopGroup loops =
-            EventLoops.createLoops("web-streams", Math.min(Math.ceilDiv(Processors.COUNT, 2), MAX_THREAD_COUNT));
+            EventLoops.createLoops("web-streams", Math.min(Processors.COUNT, MAX_THREAD_COUNT));
     private final Map<EventExecutor, StreamWriter> writersByLoop = new HashMap<>();
 
     StreamThreads() {
-        loops.forEach(loop -> writersByLoop.put(loop, new StreamWriter(loop)));
+        for (EventExecutor loop : loops) {
+            writersByLoop.put(loop, new StreamWriter(loop));
+            loop.execute(LowPriority::applyToCurrentThread);
+        }
     }
 
     ChannelFuture registerChannel(Channel channel) {
