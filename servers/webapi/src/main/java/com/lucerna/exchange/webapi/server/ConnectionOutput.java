@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write reports to its promise, and a close cannot usefully fail.
 final class ConnectionOutput extends ChannelOutboundHandlerAdapter {
-    /** A queued message holds about this much heap in its promise and listeners, in addition to its bytes. */
-    static final int MESSAGE_OVERHEAD_BYTES = 256;
+    /** A queued message holds about this much heap in its promise and listeners, however short it is. */
+    static final int MIN_MESSAGE_BYTES = 256;
 
     static final int SLICE_BYTES = 64 << 10;
 
@@ -110,6 +110,11 @@ final class ConnectionOutput extends ChannelOutboundHandlerAdapter {
         }
     }
 
+    /** Runs {@code task} after the thread has served its sockets, so that one connection does not hold it. */
+    void runAfterIo(Runnable task) {
+        channel.eventLoop().schedule(() -> runIfOnLoop(task), 0, TimeUnit.NANOSECONDS);
+    }
+
     private void runIfOnLoop(Runnable task) {
         if (channel.eventLoop().inEventLoop()) {
             task.run();
@@ -131,7 +136,7 @@ final class ConnectionOutput extends ChannelOutboundHandlerAdapter {
         if (unsentBytes > limitBytes && bytes.isReadable()) {
             abortConnection("this connection has over " + limitBytes + " bytes of unread output", CLOSE_TIMEOUT_MS);
         }
-        int reservedBytes = MESSAGE_OVERHEAD_BYTES + bytes.readableBytes();
+        int reservedBytes = Math.max(MIN_MESSAGE_BYTES, bytes.readableBytes());
         if (!memory.tryReserve(reservedBytes)) {
             bytes.release();
             promise.tryFailure(new ClosedChannelException());
@@ -142,7 +147,13 @@ final class ConnectionOutput extends ChannelOutboundHandlerAdapter {
         }
         unsentBytes += reservedBytes;
         queue.add(new Message(bytes, promise.unvoid(), reservedBytes));
-        forwardMessages();
+        if (forwardedBytes < SLICE_BYTES) {
+            forwardMessages();
+            // Until a flush the rest of a burst would count as unread, although the socket may take it.
+            if (forwardedBytes >= SLICE_BYTES) {
+                writeContext.flush();
+            }
+        }
     }
 
     private void forwardMessages() {
@@ -160,7 +171,7 @@ final class ConnectionOutput extends ChannelOutboundHandlerAdapter {
 
     /** A message's array stays reachable until its last slice, which therefore releases all of {@code reservedBytes}. */
     private void forwardSlice(ByteBuf slice, ChannelPromise promise, int reservedBytes) {
-        int sliceBytes = MESSAGE_OVERHEAD_BYTES + slice.readableBytes();
+        int sliceBytes = Math.max(MIN_MESSAGE_BYTES, slice.readableBytes());
         forwardedBytes += sliceBytes;
         getContext().write(slice, promise.addListener(_ -> {
             forwardedBytes -= sliceBytes;
@@ -168,8 +179,7 @@ final class ConnectionOutput extends ChannelOutboundHandlerAdapter {
             memory.recordOutputProgress(unsentBytes > 0);
             if (!isResumeScheduled && (!queue.isEmpty() || (unsentBytes == 0 && drainListener != null))) {
                 isResumeScheduled = true;
-                // A timer runs after the loop has served its sockets, so one fast reader does not hold the thread.
-                channel.eventLoop().schedule(() -> runIfOnLoop(this::resumeOutput), 0, TimeUnit.NANOSECONDS);
+                runAfterIo(this::resumeOutput);
             }
         }));
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class WebSocketOutput {
     private static final int QUEUE_NODE_BYTES = 64;
+    private static final int MAX_FRAMES_PER_RUN = 128;
 
     private final ConnectionOutput output;
     private final Channel channel;
@@ -59,11 +60,13 @@ final class WebSocketOutput {
         if (channel.eventLoop().inEventLoop()) {
             writeFrames();
         } else if (!isWriteScheduled.getAndSet(true)) {
-            output.runOnLoop(() -> {
-                isWriteScheduled.set(false);
-                writeFrames();
-            });
+            output.runOnLoop(this::runScheduledWrite);
         }
+    }
+
+    private void runScheduledWrite() {
+        isWriteScheduled.set(false);
+        writeFrames();
     }
 
     private void writeFrames() {
@@ -71,10 +74,18 @@ final class WebSocketOutput {
             return;
         }
         String reason = closeReason;
+        int writeCount = 0;
         for (byte[] frame; (frame = frames.poll()) != null; ) {
             memory.release(QUEUE_NODE_BYTES + frame.length);
-            if (!memory.isClosed()) {
-                channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
+            if (memory.isClosed()) {
+                continue;
+            }
+            channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
+            if (++writeCount == MAX_FRAMES_PER_RUN) {
+                if (!isWriteScheduled.getAndSet(true)) {
+                    output.runAfterIo(this::runScheduledWrite);
+                }
+                return;
             }
         }
         if (reason != null && !memory.isClosed()) {

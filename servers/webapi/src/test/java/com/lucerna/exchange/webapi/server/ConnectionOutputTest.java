@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -103,13 +104,33 @@ class ConnectionOutputTest {
         var webSocket = new WebSocketOutput(connection.output);
         webSocket.completeUpgrade();
 
-        for (int count = 0; count < 2 * MIB / ConnectionOutput.MESSAGE_OVERHEAD_BYTES; count++) {
+        for (int count = 0; count < 2 * MIB / ConnectionOutput.MIN_MESSAGE_BYTES; count++) {
             webSocket.sendText(new byte[1]);
         }
 
         assertThat(budget.getUsedBytes()).isLessThan(2 * ConnectionOutput.SLICE_BYTES);
         assertThat(connection.readAll()).endsWith("bytes of unread output");
         assertThat(connection.channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void passesABurstAboveTheLimitToASocketThatTakesIt() {
+        var channel = new EmbeddedChannel();
+        var output = new ConnectionOutput(channel, budget);
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MIB / 2, MIB));
+        channel.pipeline().addLast(output, new FlushConsolidationHandler(256, true));
+        var webSocket = new WebSocketOutput(output);
+        for (int count = 0; count < 5_000; count++) {
+            webSocket.sendText(new byte[1_000]);
+        }
+        webSocket.close("done");
+
+        webSocket.completeUpgrade();
+        while (channel.isOpen()) {
+            channel.runPendingTasks();
+        }
+
+        assertThat(channel.outboundMessages()).hasSize(5_001);
     }
 
     @Test
