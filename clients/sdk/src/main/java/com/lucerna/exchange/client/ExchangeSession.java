@@ -218,10 +218,8 @@ public final class ExchangeSession {
 
     /** Subscribes to the conflated feed: the best {@code levelCount} levels, at most once in {@code intervalMs}. */
     public void subscribeDepth(int marketId, int levelCount, int intervalMs) {
-        ExchangeSession carrier = streams.openSession(FeedKind.DEPTH);
-        carrier.scheduleFlush();
-        carrier.streams.subscriptions.addSubscription(
-                FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, carrier.getLink());
+        scheduleFlush();
+        streams.subscriptions.addSubscription(FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, connector.getLink());
     }
 
     /** Ends a stream for all of its consumers. */

@@ -14,7 +14,7 @@ import com.lucerna.exchange.transport.Link;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The subscriptions of one session's connection, and the second connection that carries its {@code MARKET} and {@code DEPTH} feeds. */
+/** The subscriptions of one session's connection, and the second connection that carries its {@code MARKET} streams. */
 final class SessionStreams implements EventBacklogs.FlowControl {
     /** The market data slots of programs count up from the first, so those of this class count down from the last. */
     private static final int LAST_SLOT = 0xFFFF;
@@ -39,18 +39,14 @@ final class SessionStreams implements EventBacklogs.FlowControl {
         privateFrames = group.eventBacklogs.createBacklog(this::deliverFrame, this);
     }
 
-    private static boolean isMarketData(FeedKind feed) {
-        return feed == FeedKind.MARKET || feed == FeedKind.DEPTH;
-    }
-
     /** Returns the session whose connection carries {@code feed}. */
     ExchangeSession selectSession(FeedKind feed) {
-        return isMarketData(feed) && marketData != null ? marketData : session;
+        return feed == FeedKind.MARKET && marketData != null ? marketData : session;
     }
 
     /** As {@link #selectSession}, and opens the market data connection if {@code feed} needs it. */
     ExchangeSession openSession(FeedKind feed) {
-        if (isMarketData(feed)
+        if (feed == FeedKind.MARKET
                 && marketData == null
                 && !session.isClosed()
                 && !Limits.isMarketDataSession(options.apiKey().keyId(), options.slot())) {
