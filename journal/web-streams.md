@@ -68,7 +68,7 @@ Leaving a core to the orders was therefore the wrong guess. There is now a threa
 in place of 1.8, which by calculation takes them to 70 to 90 ms. A run beside a full test suite showed three threads using 2.25 cores and two using 1.8, and no usable delay.
 
 ## Conflated depth on the market data connection
-The binary protocol's conflated depth shares the trading connection. Commit DEPTH_COMMIT moved it to the SDK's second connection, and so to the feed shard, and the next commit took that back.
+The binary protocol's conflated depth shares the trading connection. The commit "Try conflated depth on the SDK's market data connection" moved it to the SDK's second connection, and so to the feed shard, and the next commit took that back.
 5,000 sessions logged in at 700 a second and took 20 levels every 100 ms, beside 4,000 orders/s, at a gateway with three shards on 4 cores. Three runs each, alternated:
 
 | Connection | Each trading shard, cores | Feed shard | Orders' p99 after the logins, ms | Snapshots/s | Logins' p99, ms |
