@@ -57,10 +57,16 @@ public final class BuildComparison {
 
     /** Compares the builds with these class paths, followed by this build. Times are relative to the first. */
     public BuildComparison(List<String> baselineClassPaths, PrintWriter out) {
-        runners = Stream.concat(
-                        baselineClassPaths.stream().map(BuildComparison::loadRunner),
-                        Stream.of(loadRunner(System.getProperty("java.class.path"))))
-                .toList();
+        this(
+                out,
+                Stream.concat(
+                                baselineClassPaths.stream().map(BuildComparison::loadRunner),
+                                Stream.of(loadRunner(System.getProperty("java.class.path"))))
+                        .toList());
+    }
+
+    BuildComparison(PrintWriter out, List<EngineRunner> runners) {
+        this.runners = runners;
         this.out = out;
     }
 

@@ -3,6 +3,7 @@ package com.lucerna.exchange.benchmarks.engine;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.factory.Engines;
 import java.io.PrintWriter;
 import java.util.EnumSet;
@@ -42,6 +43,10 @@ public final class EngineBenchmark {
     public record Settings(
             Mix mix, long seed, long restingOrderCount, long commandCount, int batchSize, Set<Feature> features) {
         RecordedRun recordRun(PrintWriter out) {
+            return recordRun(RulesVersion.CURRENT, out);
+        }
+
+        RecordedRun recordRun(int rulesVersion, PrintWriter out) {
 
             Function<ExchangeDriver, Workload> workloadFactory = driver -> switch (mix) {
                 case EXCHANGE_CORE -> new ExchangeCoreWorkload(driver, seed, restingOrderCount);
@@ -55,7 +60,7 @@ public final class EngineBenchmark {
             };
             out.println(this);
             Engines.warmUpCompiler();
-            return RecordedRun.recordRun(workloadFactory, commandCount, batchSize, out);
+            return RecordedRun.recordRun(workloadFactory, commandCount, batchSize, rulesVersion, out);
         }
     }
 
@@ -75,7 +80,7 @@ public final class EngineBenchmark {
     /** Compares the measured part of one recording, and returns whether the builds agree. */
     public static boolean compareBuilds(
             Settings settings, BuildComparison comparison, int rulesVersion, long rowMessageCount, PrintWriter out) {
-        RecordedRun run = settings.recordRun(out);
+        RecordedRun run = settings.recordRun(rulesVersion, out);
         long setUpCount = IntStream.range(0, run.firstMeasuredIndex())
                 .mapToLong(run.log()::getCommandCount)
                 .sum();

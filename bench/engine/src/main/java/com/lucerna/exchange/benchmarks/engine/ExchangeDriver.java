@@ -101,7 +101,7 @@ final class ExchangeDriver implements AutoCloseable {
     private final ResultDecoder result = new ResultDecoder();
     private final OrderEventDecoder orderEvent = new OrderEventDecoder();
 
-    private Engine engine = createEngine();
+    private Engine engine;
     private final @Nullable BatchLog log;
     private OrderListener orderListener = (_, _) -> {};
     private int senderKeyId;
@@ -114,6 +114,11 @@ final class ExchangeDriver implements AutoCloseable {
 
     /** Creates a driver that records every batch in {@code log}, unless it is null. */
     ExchangeDriver(@Nullable BatchLog log) {
+        this(log, RulesVersion.CURRENT);
+    }
+
+    ExchangeDriver(@Nullable BatchLog log, int rulesVersion) {
+        engine = Engines.createEngine(GENESIS, VERIFIER, rulesVersion);
         this.log = log;
         logIn(Limits.ADMIN_KEY_ID, /* slot= */ 0);
         executeBatch();
@@ -194,11 +199,13 @@ final class ExchangeDriver implements AutoCloseable {
                     .initialMarginPpm(1_000_000 / maxLeverage * (10 + tier) / 10);
         }
         adminCommands.end(market);
-        // The only source applies a price gap in one report.
-        adminCommands.end(adminCommands
-                .begin(new SetMaxIndexMoveEncoder())
-                .marketId(marketId)
-                .maxIndexMovePpm(1_000_000));
+        if (engine.getRulesVersion() >= RulesVersion.V7) {
+            // The only source applies a price gap in one report.
+            adminCommands.end(adminCommands
+                    .begin(new SetMaxIndexMoveEncoder())
+                    .marketId(marketId)
+                    .maxIndexMovePpm(1_000_000));
+        }
     }
 
     /** Creates an account with a logged-in session and {@code cash}. It is usable after the next batch. */

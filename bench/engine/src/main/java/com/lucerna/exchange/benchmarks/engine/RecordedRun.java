@@ -14,9 +14,13 @@ import java.util.function.Function;
 record RecordedRun(BatchLog log, int firstMeasuredIndex, String stateDigest) {
     /** Generates {@code commandCount / 2} commands of warm-up and {@code commandCount} to measure. */
     static RecordedRun recordRun(
-            Function<ExchangeDriver, Workload> workloadFactory, long commandCount, int batchSize, PrintWriter out) {
+            Function<ExchangeDriver, Workload> workloadFactory,
+            long commandCount,
+            int batchSize,
+            int rulesVersion,
+            PrintWriter out) {
         BatchLog log = new BatchLog();
-        try (ExchangeDriver driver = new ExchangeDriver(log)) {
+        try (ExchangeDriver driver = new ExchangeDriver(log, rulesVersion)) {
             Workload workload = workloadFactory.apply(driver);
             workload.setUp();
             out.println("set-up: results=" + driver.getCountByResultCode());

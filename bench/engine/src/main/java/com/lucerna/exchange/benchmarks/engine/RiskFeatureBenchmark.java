@@ -2,6 +2,7 @@ package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.factory.Engines;
 import java.io.PrintWriter;
 import java.util.Set;
@@ -90,6 +91,7 @@ public final class RiskFeatureBenchmark {
                         hasRiskFeatures),
                 COMMAND_COUNT,
                 BATCH_SIZE,
+                RulesVersion.CURRENT,
                 out);
     }
 }

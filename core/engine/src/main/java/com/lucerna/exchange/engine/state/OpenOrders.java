@@ -311,6 +311,24 @@ public final class OpenOrders {
         }
     }
 
+    /**
+     * Gives a quote that is not voided and has no fill new terms, at the back of a level. A quote is neither a stop nor reduce-only, which
+     * saves the tests of {@link #removeFromBook} and {@link #addToBook}. {@link #updateExposure} must follow the last change of its position.
+     */
+    public void requeueQuote(long quote, BookSide book, int priceTicks, int lots, long priority) {
+        book.removeOrder(quote);
+        orders.prepareWrite(quote);
+        PositionRecord.OPEN_LOTS.add(getSideBlock(quote), lots - OrderRecord.QUANTITY_LOTS.get(quote));
+        OrderRecord.PRICE_TICKS.set(quote, priceTicks);
+        OrderRecord.QUANTITY_LOTS.set(quote, lots);
+        OrderRecord.PRIORITY.set(quote, priority);
+        book.appendOrder(quote);
+    }
+
+    public void updateExposure(long position) {
+        marginSums.updateExposure(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)), position);
+    }
+
     /** Lowers the quantity of a resting order that is not voided. It keeps its priority. */
     public void reduceQuantity(long order, Market market, int lots) {
         orders.prepareWrite(order);

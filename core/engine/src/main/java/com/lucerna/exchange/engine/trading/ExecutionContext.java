@@ -58,6 +58,6 @@ final class ExecutionContext {
         matcher = new Matcher(state, margin, ledger, remover, trimmer, events, result, stepBudget);
         entryChecks = new EntryChecks(state, margin, result, stepBudget, isolatedMargin);
         orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result, counters);
-        quotes = new QuoteCommands(state, margin, orders, matcher, remover, result, stepBudget, counters);
+        quotes = new QuoteCommands(state, margin, orders, matcher, remover, events, result, stepBudget, counters);
     }
 }

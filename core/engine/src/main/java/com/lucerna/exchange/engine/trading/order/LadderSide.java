@@ -81,9 +81,9 @@ final class LadderSide {
             addedLots += lots[level];
         }
         int unmatchedCount = 0;
-        for (int i = 0; i < quoteCount; i++) {
+        for (int i = 0, level = -1; i < quoteCount; i++) {
             long quote = quotes[i];
-            int level = findLevel(OrderRecord.PRICE_TICKS.get(quote));
+            level = findLevel(OrderRecord.PRICE_TICKS.get(quote), level + 1);
             addedLots -= OrderRecord.getRemainingLots(quote);
             if (level >= 0
                     && levelQuotes[level] == NO_RECORD
@@ -129,14 +129,22 @@ final class LadderSide {
                 || OrderRecord.getRemainingLots(quote) < lots[level];
     }
 
-    /** Returns the level at a price, or -1. The branches of a usual binary search would be unpredictable. */
-    private int findLevel(int targetTicks) {
+    /** Returns the level at a price, or -1. Quotes get their levels in the order of their ids, so the next level is likely. */
+    private int findLevel(int targetTicks, int likelyLevel) {
+        if (likelyLevel < levelCount && priceTicks[likelyLevel] == targetTicks) {
+            return likelyLevel;
+        }
         int sign = Sides.getSign(side);
+        if (levelCount == 0
+                || sign * (targetTicks - priceTicks[0]) > 0
+                || sign * (targetTicks - priceTicks[levelCount - 1]) < 0) {
+            return -1;
+        }
         int level = 0;
         for (int count = levelCount; count > 0; count >>>= 1) {
             int isBetterMask = (sign * (targetTicks - priceTicks[level + (count >>> 1)])) >> 31;
             level += ((count + 1) >>> 1) & isBetterMask;
         }
-        return level < levelCount && priceTicks[level] == targetTicks ? level : -1;
+        return priceTicks[level] == targetTicks ? level : -1;
     }
 }

@@ -313,7 +313,7 @@ public final class OrderCommands {
     }
 
     /** Takes a resting order out of the book without an event, and gives it a new price and remainder. */
-    void removeAndSetTerms(long order, Market market, int priceTicks, int remainingLots) {
+    private void removeAndSetTerms(long order, Market market, int priceTicks, int remainingLots) {
         openOrders.removeFromBook(order, market);
         knownOrders.table.prepareWrite(order);
         OrderRecord.PRICE_TICKS.set(order, priceTicks);

@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.ExecutionCounters;
@@ -13,7 +14,9 @@ import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.QuoteLimits;
+import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.MassQuoteDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -28,6 +31,7 @@ public final class QuoteCommands {
     private final OrderCommands orders;
     private final Matcher matcher;
     private final OrderRemover remover;
+    private final EventWriter events;
     private final CommandResult result;
     private final StepBudget budget;
     private final QuoteChecks checks;
@@ -41,6 +45,7 @@ public final class QuoteCommands {
             OrderCommands orders,
             Matcher matcher,
             OrderRemover remover,
+            EventWriter events,
             CommandResult result,
             StepBudget budget,
             ExecutionCounters counters) {
@@ -49,6 +54,7 @@ public final class QuoteCommands {
         this.orders = orders;
         this.matcher = matcher;
         this.remover = remover;
+        this.events = events;
         this.result = result;
         this.budget = budget;
         checks = new QuoteChecks(state, margin, remover, budget, counters, orders.entryChecks.risk);
@@ -106,6 +112,9 @@ public final class QuoteCommands {
         boolean areAsksFirst = bids.levelCount > 0 && market.getBook(Sides.SELL).isReachedBy(bids.priceTicks[0]);
         changeCount += applyLevels(areAsksFirst ? asks : bids, accountId, groupKey, sessionId, market);
         changeCount += applyLevels(areAsksFirst ? bids : asks, accountId, groupKey, sessionId, market);
+        if (changeCount > 0) {
+            state.openOrders.updateExposure(state.accounts.getPosition(accountId, market.id));
+        }
         result.setValue(changeCount);
         return ResultCode.OK;
     }
@@ -144,6 +153,7 @@ public final class QuoteCommands {
 
     /** Returns the number of quotes that it placed or changed. */
     private int applyLevels(LadderSide ladder, int accountId, int groupKey, int sessionId, Market market) {
+        BookSide book = market.getBook(ladder.side);
         int changeCount = 0;
         for (int level = 0; level < ladder.levelCount; level++) {
             long quote = ladder.levelQuotes[level];
@@ -155,8 +165,9 @@ public final class QuoteCommands {
                 state.ownedOrders.setGroup(quote, groups.claimGroup(groupKey));
                 matcher.restOrder(quote, market, OrderReason.PLACED);
             } else if (ladder.isEntering(level)) {
-                orders.removeAndSetTerms(quote, market, ladder.priceTicks[level], lots);
-                matcher.restOrder(quote, market, OrderReason.AMENDED);
+                long priority = events.emitBookEvent(market, BookAction.ADD, quote, ladder.priceTicks[level], lots);
+                state.openOrders.requeueQuote(quote, book, ladder.priceTicks[level], lots, priority);
+                events.emitOrderEvent(quote, OrderRecord.STATUS_OPEN, OrderReason.AMENDED);
             } else if (lots < OrderRecord.getRemainingLots(quote)) {
                 remover.reduceOrder(quote, market, OrderRecord.getRemainingLots(quote) - lots, OrderReason.AMENDED);
             } else {
