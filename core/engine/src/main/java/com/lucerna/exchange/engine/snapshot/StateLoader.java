@@ -200,7 +200,7 @@ public final class StateLoader implements AutoCloseable {
         if (market != null && PositionRecord.LOTS.get(position) != 0) {
             state.accounts.updateRowLots(state.accounts.getAccount(accountId), position);
             if (PositionRecord.RANKING_NUMBER.get(position) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
-                market.enqueuePosition(position);
+                market.enqueuePosition(position, state.accounts.getPositionIndex(position));
             }
         }
     }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 
@@ -55,6 +56,12 @@ public final class DriftOffsets {
                 && DriftOffsetRecord.HOLD_NUMBER.get(table.getRecord(positionIndex))
                         == GlobalRecord.HOLD_NUMBER.get(global);
         return isPresent ? table.getRecord(positionIndex) : NO_RECORD;
+    }
+
+    public void prefetchRecord(int positionIndex) {
+        if (positionIndex < table.getIndexLimit()) {
+            Prefetcher.touchRecord(table.getRecord(positionIndex));
+        }
     }
 
     /** Prepares a return to rules without drift offsets. */

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.PagedHeap;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 
@@ -25,8 +25,8 @@ public final class Market {
     private final BookSide asks;
 
     private final MarketSet triggerCandidates;
-    private final BinomialHeap longQueue;
-    private final BinomialHeap shortQueue;
+    private final PagedHeap longQueue;
+    private final PagedHeap shortQueue;
     private final long[] tierMinNotionals = new long[EngineLimits.MAX_TIERS];
     private final long[] tierDeductions = new long[EngineLimits.MAX_TIERS];
     private final int[] tierPpms = new int[EngineLimits.MAX_TIERS];
@@ -45,7 +45,7 @@ public final class Market {
             BookSide bids,
             BookSide asks,
             Table treeNodes,
-            Table queueNodes,
+            Table queuePages,
             MarketSet triggerCandidates) {
         this.triggerCandidates = triggerCandidates;
         this.table = table;
@@ -57,8 +57,8 @@ public final class Market {
         unit = MarketRecord.computeUnit(
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
         triggers = new MarketTriggers(table, record, treeNodes);
-        longQueue = new BinomialHeap(queueNodes);
-        shortQueue = new BinomialHeap(queueNodes);
+        longQueue = new PagedHeap(queuePages);
+        shortQueue = new PagedHeap(queuePages);
     }
 
     public void prepareWrite() {
@@ -91,18 +91,18 @@ public final class Market {
     }
 
     /**
-     * Returns the ranked positions of one side. The key is (negated score, account id). A position that has closed or
+     * Returns the ranked positions of one side. The key is (negated score, account id), and the value the position's index. A position that has closed or
      * flipped since stays in it, and is recognized by its ranking number.
      */
-    public BinomialHeap getDeleveragingQueue(int side) {
+    public PagedHeap getDeleveragingQueue(int side) {
         return side == Sides.BUY ? longQueue : shortQueue;
     }
 
     /** Adds a nonzero position to the deleveraging queue of its side, under its stored score. */
-    public void enqueuePosition(long position) {
+    public void enqueuePosition(long position, int positionIndex) {
         int accountId = PositionRecord.ACCOUNT_ID.get(position);
         getDeleveragingQueue(Sides.getPositionSide(PositionRecord.LOTS.get(position)))
-                .addEntry(-PositionRecord.RANKING_SCORE.get(position), accountId, accountId);
+                .addEntry(-PositionRecord.RANKING_SCORE.get(position), accountId, positionIndex);
     }
 
     public int getMarkTicks() {

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.memory.IdSet;
+import com.lucerna.exchange.engine.memory.PagedHeap;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
@@ -29,7 +29,7 @@ public final class Markets {
     private final Table orders;
     private final long ordersAddress;
 
-    private final Table queueNodes;
+    private final Table queuePages;
     private final Table bookNodes;
     private final LevelPages levelPages;
 
@@ -77,7 +77,7 @@ public final class Markets {
         ordersAddress = orders.getAddress();
 
         table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
-        queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
+        queuePages = PagedHeap.createPageTable(store, EngineLimits.MAX_POSITIONS, 2 * EngineLimits.MAX_MARKET_ID);
         bookNodes = SortedIndex.createNodeTable(store, MAX_BOOK_NODE_COUNT);
         levelPages = new LevelPages(store, orders);
         markTerms = new MarketTerms(store, this);
@@ -172,7 +172,7 @@ public final class Markets {
 
         BookSide bids = new BookSide(marketId, Sides.BUY, levelPages, orders, bookNodes);
         BookSide asks = new BookSide(marketId, Sides.SELL, levelPages, orders, bookNodes);
-        Market market = new Market(table, record, bids, asks, bookNodes, queueNodes, triggerCandidates);
+        Market market = new Market(table, record, bids, asks, bookNodes, queuePages, triggerCandidates);
         marketById[marketId] = market;
         singletonById[marketId] = new Market[] {market};
         listedMarkets = Arrays.stream(marketById).filter(Objects::nonNull).toArray(Market[]::new);
@@ -349,12 +349,12 @@ public final class Markets {
     }
 
     public void discardDeleveragingQueues() {
-        if (queueNodes.getIndexLimit() > 1) {
+        if (queuePages.getIndexLimit() > 1) {
             for (Market market : listedMarkets) {
                 market.getDeleveragingQueue(Sides.BUY).discardEntries();
                 market.getDeleveragingQueue(Sides.SELL).discardEntries();
             }
-            queueNodes.discardRecords();
+            queuePages.discardRecords();
         }
     }
 
@@ -457,7 +457,7 @@ public final class Markets {
     }
 
     long getLiveBytes() {
-        return table.getLiveBytes() + queueNodes.getLiveBytes() + bookNodes.getLiveBytes() + levelPages.getLiveBytes();
+        return table.getLiveBytes() + queuePages.getLiveBytes() + bookNodes.getLiveBytes() + levelPages.getLiveBytes();
     }
 
     /** Centers every envelope, not only the one that was left, so that a drift of all markets invalidates once. */

@@ -145,18 +145,18 @@ class IndexesTest {
 
     @Test
     void heapYieldsItsEntriesInKeyOrder() {
-        Table nodes = BinomialHeap.createNodeTable(store, 1 << 16);
-        BinomialHeap heap = new BinomialHeap(nodes);
+        Table pages = PagedHeap.createPageTable(store, 1 << 16, 1);
+        PagedHeap heap = new PagedHeap(pages);
         for (int roundIndex = 0; roundIndex < 3; roundIndex++) {
             heap.discardEntries();
-            nodes.discardRecords();
+            pages.discardRecords();
             TreeMap<Long, Integer> expected = new TreeMap<>();
             for (int minor = 1; minor < 1 << 16; minor++) {
                 long major = random.nextInt(-50, 50);
                 heap.addEntry(major, minor, -minor);
                 expected.put((major << 32) + minor, -minor);
                 while (!expected.isEmpty() && random.nextInt(4 - roundIndex) == 0) {
-                    assertThat(heap.findFirstValue())
+                    assertThat(heap.getValue(0))
                             .isEqualTo(expected.pollFirstEntry().getValue());
                     heap.removeFirstEntry();
                 }

@@ -2,7 +2,9 @@ package com.lucerna.exchange.engine.trading.risk;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.BinomialHeap;
+import com.lucerna.exchange.engine.memory.PagedHeap;
+import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
@@ -30,6 +32,9 @@ import com.lucerna.exchange.protocol.sbe.FillKind;
 /** Reduces a position of an account under maintenance margin, in the book or by deleveraging, or closes a settled one. */
 public final class Liquidator {
     private static final int MAX_STEP_COUNT = 64;
+
+    /** The first entry of a queue and its children. */
+    private static final int PREFETCHED_ENTRY_COUNT = 5;
 
     private final ExchangeState state;
     private final AccountState accounts;
@@ -220,7 +225,7 @@ public final class Liquidator {
 
     private int deleveragePosition(Market market, int priceTicks) {
         int orderSide = Sides.getOpposite(positionSide);
-        BinomialHeap queue = market.getDeleveragingQueue(orderSide);
+        PagedHeap queue = market.getDeleveragingQueue(orderSide);
         int stepCount = 0;
         for (long counterparty;
                 needsStep(stepCount) && (counterparty = findCounterparty(queue, market)) != NO_RECORD;
@@ -237,6 +242,9 @@ public final class Liquidator {
                 margin.holdGainsIfUnderMargin(counterparty);
             }
             matcher.addCounterparty(counterparty);
+            if (PositionRecord.LOTS.get(counterparty) == 0) {
+                removeCounterparty(queue);
+            }
             fillAccount(FillKind.DELEVERAGE, 0);
             GlobalRecord.DELEVERAGE_COUNT.add(state.global, isSettlement ? 0 : 1);
             state.requestRiskScan(ScanLevels.AT_RISK);
@@ -245,14 +253,32 @@ public final class Liquidator {
     }
 
     /** Returns the queue's first position that is still ranked, or no record. */
-    private long findCounterparty(BinomialHeap queue, Market market) {
-        for (; !queue.isEmpty(); queue.removeFirstEntry()) {
-            long candidate = accounts.getPosition(queue.findFirstValue(), market.id);
-            if (PositionRecord.RANKING_NUMBER.get(candidate) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
+    private long findCounterparty(PagedHeap queue, Market market) {
+        while (!queue.isEmpty()) {
+            // The record of a position that has closed may now be another's.
+            long candidate = accounts.getPositionAt(queue.getValue(0));
+            if (PositionRecord.RANKING_NUMBER.get(candidate) == GlobalRecord.RANKING_NUMBER.get(state.global)
+                    && PositionRecord.ACCOUNT_ID.get(candidate) == queue.getMinor(0)
+                    && PositionRecord.MARKET_ID.get(candidate) == market.id) {
                 return candidate;
             }
+            removeCounterparty(queue);
         }
         return NO_RECORD;
+    }
+
+    /** Also prefetches in two stages: the records of the possible second counterparties, and what those of the first point to. */
+    private void removeCounterparty(PagedHeap queue) {
+        queue.removeFirstEntry();
+        for (int index = 1; index < Math.min(PREFETCHED_ENTRY_COUNT, queue.getEntryCount()); index++) {
+            AccountRecord.prefetchBothLines(accounts.getAccount(queue.getMinor(index)));
+            PositionRecord.prefetchBothLines(accounts.getPositionAt(queue.getValue(index)));
+        }
+        if (!queue.isEmpty()) {
+            state.driftOffsets.prefetchRecord(queue.getValue(0));
+            Prefetcher.touchRecord(accounts.getExtension(queue.getMinor(0)));
+            PositionRows.prefetchRows(accounts.getAccount(queue.getMinor(0)));
+        }
     }
 
     /** Books the liquidated account's side of the trade, and what the insurance fund pays for it. */

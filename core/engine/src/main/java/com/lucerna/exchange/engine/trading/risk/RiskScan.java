@@ -376,7 +376,7 @@ public final class RiskScan {
             accounts.positions.prepareWrite(position);
             PositionRecord.RANKING_SCORE.set(position, computeScore(position, market, margin.equity));
             PositionRecord.RANKING_NUMBER.set(position, GlobalRecord.RANKING_NUMBER.get(global));
-            market.enqueuePosition(position);
+            market.enqueuePosition(position, accounts.getPositionIndex(position));
         }
     }
 

@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import com.lucerna.exchange.engine.memory.IdSet;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.AccountState;
+import com.lucerna.exchange.engine.state.DriftOffsets;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.MarginSums;
 import com.lucerna.exchange.engine.state.Market;
@@ -23,6 +24,7 @@ final class ScanPrefetcher {
     private final AccountState accounts;
     private final Markets markets;
     private final MarginSums sums;
+    private final DriftOffsets driftOffsets;
     private final MakerPrefetcher makers;
     private final MarginCalculator margin;
 
@@ -34,6 +36,7 @@ final class ScanPrefetcher {
         accounts = state.accounts;
         markets = state.markets;
         sums = state.marginSums;
+        driftOffsets = state.driftOffsets;
         makers = new MakerPrefetcher(state);
         this.margin = margin;
     }
@@ -90,10 +93,9 @@ final class ScanPrefetcher {
                     row = PositionRows.findNextNonzeroRow(account, row)) {
                 int lots = PositionRows.LOTS.get(row);
                 Market market = markets.getRowMarket(row);
-                makers.addTaker(
-                        market.getBook(Sides.getPositionSide(lots)),
-                        Math.abs(lots),
-                        accounts.getRowPosition(account, row));
+                long position = accounts.getRowPosition(account, row);
+                driftOffsets.prefetchRecord(accounts.getPositionIndex(position));
+                makers.addTaker(market.getBook(Sides.getPositionSide(lots)), Math.abs(lots), position);
             }
         }
         makers.finishWalks(MAX_MAKER_STAGE_COUNT);
