@@ -74,17 +74,18 @@ final class KeyCustodyUpgradeTest {
             assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade raise-rules"))
                     .contains("complete its handoff");
             hosts.completeUpgrade();
-            hosts.getCluster("archive-0").killNode(Node.ofArchive(0));
-            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade raise-rules"))
-                    .contains("--assume-upgraded archive-0");
-            hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade raise-rules --assume-upgraded archive-0");
-            assertThat(new Upgrade(released).readActiveRulesVersion()).isEqualTo(RulesVersion.CURRENT);
 
             assertThat(hosts.postForgedCheckpoint(1)).isEqualTo(RefusalCode.WRONG_CLUSTER);
             assertThat(hosts.postForgedCheckpoint(2)).isEqualTo(RefusalCode.NO_MAJORITY);
             assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "doctor")).contains("signing keys of operators=[]");
             assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "wallet --account 2"))
                     .contains("wallet_balance=100.000000");
+
+            hosts.getCluster("archive-0").killNode(Node.ofArchive(0));
+            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade raise-rules"))
+                    .contains("--assume-upgraded archive-0");
+            hosts.runCommand(ADMINISTRATOR_NAME, 0, "upgrade raise-rules --assume-upgraded archive-0");
+            assertThat(new Upgrade(released).readActiveRulesVersion()).isEqualTo(RulesVersion.CURRENT);
         }
     }
 }
