@@ -131,7 +131,8 @@ final class ColdStartTest {
                     archiveDirectory.resolve("index-checkpoints").toString()));
             exchange.runCurrentCommands("cluster up");
             exchange.waitForIndex();
-            assertThat(exchange.runCurrentCommands("history fills --key 8")).contains(",300.000,", ",200.000,");
+            assertThat(CURRENT.runCommand(exchange.directory, "history fills --key 8"))
+                    .contains(",300.000,", ",200.000,");
         }
     }
 
