@@ -477,3 +477,10 @@ On its advice, `FreePortsTest` compares all 16 reservations, and `BalanceMemoryT
 | `SteadyTimeTest.timerKeepsItsRemainingTimeThroughAHandoff` | It raises the rules before the handoff. With the raise after it, its three cases with rules 2 to 4 and clocks 800 ms ahead fail, because those rules run timers on the wall clocks |
 | The simulator's upgrade scenarios, `ClockJumpTest`, `WitnessSetTest`, `FeatureFaultTest`, `UpgradeTest` | They raise the rules after the handoff |
 | The tests of returns with and without consent | Deleted with the feature |
+
+The deletion of the early release, and changes of timing, affected these tests. Nobody else has read the changes.
+
+| Test | Change |
+| --- | --- |
+| `SlowSnapshotDiskTest.noOperatorAcceptsADifferentReplayAfterAPowerLossDuringAnElection` | Stricter: it tries eight timings. One showed the open bug in 18 of 30 seeds of 2dc7f208, so unrelated changes made it pass |
+| `UnsyncedReleaseTest`, now `WatermarkRollbackTest` | The cases of the deleted early release are gone. The leader loses power 5 ms after the gateways, because the followers alone can commit an entry, and one case then rolled back its only copies |

@@ -99,20 +99,23 @@ class SlowSnapshotDiskTest {
     @Test
     @ExpectedFailure(bug = "r6-k17-unchecked-replay-tail", message = "the verified position of a replay that differs")
     void noOperatorAcceptsADifferentReplayAfterAPowerLossDuringAnElection() {
-        assertDifferentReplayIsNotServedAfterElection(0);
+        // The window is shorter than a sync, so a single timing can miss it.
+        for (int idleMs = 100; idleMs < 108; idleMs++) {
+            assertDifferentReplayIsNotServedAfterElection(idleMs, 0);
+        }
     }
 
     @Test
     void noOperatorAcceptsADifferentReplayAfterAPowerLossShortlyAfterAnElection() {
-        assertDifferentReplayIsNotServedAfterElection(10);
+        assertDifferentReplayIsNotServedAfterElection(100, 10);
     }
 
     /** All operators lose power {@code delayMs} after the next leader's first entry has committed. */
-    private static void assertDifferentReplayIsNotServedAfterElection(long delayMs) {
+    private static void assertDifferentReplayIsNotServedAfterElection(long idleMs, long delayMs) {
         assertPassesUntraced(createShape(3_000, 16 << 20), simulation -> {
             waitForCheckpoint(simulation);
             Runnable repairDisks = injectOnAll(simulation, operator -> operator.slowDisks(0, 3_600_000));
-            simulation.runForMs(100);
+            simulation.runForMs(idleMs);
             OperatorServer leader = getLeader(simulation);
             List<OperatorServer> followers = listFollowers(simulation);
 
