@@ -278,7 +278,11 @@ public final class Sequencer {
         InputQueue queue = reportedDisconnects.getQueuedBytes() > 0 ? reportedDisconnects : inputs;
         if (state.getRulesVersion() >= RulesVersion.V7) {
             EngineStatus status = hasher.getEngineStatus();
-            slices.updateBudget(status.hasPendingWork(), status.getTotalExecutionNs(), appender.getCycleTimeNs());
+            slices.updateBudget(
+                    status.hasPendingWork(),
+                    status.getExecutionNs(),
+                    status.getTotalExecutionNs(),
+                    appender.getCycleTimeNs());
             slices.encodeInput(clockInput, queue.getNextBatchBytes(), appender.getOutstandingCount());
         }
         if (!queue.appendBatch(appender, timeMs, clockInput)) {

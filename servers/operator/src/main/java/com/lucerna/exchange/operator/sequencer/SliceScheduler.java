@@ -11,9 +11,10 @@ import java.util.concurrent.TimeUnit;
 final class SliceScheduler {
     static final int INITIAL_BUDGET = 2_048;
     static final int MIN_BUDGET = 512;
-
-    /** About 2 ms of liquidations. */
     static final int MAX_BUDGET = 8_192;
+
+    /** An engine that waits for a CPU also seems idle, and must not get longer slices for that. */
+    static final long MAX_EXECUTION_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Gives the scan about as much time as the orders of its batch take. */
     private static final int INPUT_BYTES_PER_COST = 6;
@@ -28,8 +29,8 @@ final class SliceScheduler {
     private long intervalStartNs;
     private long intervalStartExecutionNs;
 
-    /** Raises the budget while the engine idles with pending work, and lowers it while batches queue for the engine. */
-    void updateBudget(boolean isWorkPending, long totalExecutionNs, long nowNs) {
+    /** Raises the budget while the engine idles with pending work, and lowers it while batches queue for the engine or take too long. */
+    void updateBudget(boolean isWorkPending, long lastExecutionNs, long totalExecutionNs, long nowNs) {
         long elapsedNs = nowNs - intervalStartNs;
         if (!isWorkPending || !hasPendingWork) {
             budget = INITIAL_BUDGET;
@@ -37,10 +38,10 @@ final class SliceScheduler {
             return;
         } else {
             double utilization = (double) (totalExecutionNs - intervalStartExecutionNs) / elapsedNs;
-            if (utilization < MIN_UTILIZATION) {
-                budget = Math.min(MAX_BUDGET, budget + budget / 4);
-            } else if (utilization > MAX_UTILIZATION) {
+            if (utilization > MAX_UTILIZATION || lastExecutionNs > MAX_EXECUTION_NS) {
                 budget = Math.max(MIN_BUDGET, budget - budget / 8);
+            } else if (utilization < MIN_UTILIZATION) {
+                budget = Math.min(MAX_BUDGET, budget + budget / 4);
             }
         }
         hasPendingWork = isWorkPending;

@@ -7,9 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SliceSchedulerTest {
-    private static final long NS_PER_COST = 250;
-
     private final SliceScheduler scheduler = new SliceScheduler();
+    private long nsPerCost = 240;
     private long nowNs;
     private long executionNs;
 
@@ -18,7 +17,7 @@ final class SliceSchedulerTest {
     void slicesInFlightCoverOneRoundTrip(long roundTripNs) {
         runRoundTrips(roundTripNs);
 
-        long windowNs = NS_PER_COST * BatchWindow.MIN_BATCH_COUNT * scheduler.computeBudget(0, 0);
+        long windowNs = BatchWindow.MIN_BATCH_COUNT * computeSliceNs();
         assertThat((double) windowNs / (double) roundTripNs).isBetween(0.8, 1.1);
     }
 
@@ -27,7 +26,7 @@ final class SliceSchedulerTest {
         runRoundTrips(100_000_000);
         assertThat(scheduler.computeBudget(64 << 10, 0)).isEqualTo(SliceScheduler.MAX_BUDGET);
 
-        scheduler.updateBudget(/* isWorkPending= */ false, executionNs, nowNs);
+        scheduler.updateBudget(/* isWorkPending= */ false, 0, executionNs, nowNs);
 
         assertThat(scheduler.computeBudget(0, 0)).isEqualTo(SliceScheduler.INITIAL_BUDGET);
     }
@@ -46,11 +45,24 @@ final class SliceSchedulerTest {
                 .isEqualTo(BatchWindow.MIN_BATCH_COUNT * SliceScheduler.INITIAL_BUDGET);
     }
 
+    @Test
+    void slowEngineGetsNoLongerSlices() {
+        nsPerCost = 2_000;
+
+        runRoundTrips(100_000_000);
+
+        assertThat(computeSliceNs()).isLessThanOrEqualTo(SliceScheduler.MAX_EXECUTION_NS * 5 / 4);
+    }
+
+    private long computeSliceNs() {
+        return nsPerCost * scheduler.computeBudget(0, 0);
+    }
+
     /** Models a leader whose window of empty batches takes a round trip, or longer if the engine needs that. */
     private void runRoundTrips(long roundTripNs) {
         for (int count = 0; count < 1_000; count++) {
-            scheduler.updateBudget(/* isWorkPending= */ true, executionNs, nowNs);
-            long windowNs = NS_PER_COST * BatchWindow.MIN_BATCH_COUNT * scheduler.computeBudget(0, 0);
+            scheduler.updateBudget(/* isWorkPending= */ true, computeSliceNs(), executionNs, nowNs);
+            long windowNs = BatchWindow.MIN_BATCH_COUNT * computeSliceNs();
             executionNs += windowNs;
             nowNs += Math.max(windowNs, roundTripNs);
         }
