@@ -17,6 +17,7 @@ With 137,216 positions and 21 kB, the default heap of 2 GB ran out. The batch is
 | Administration commands for all markets | 2,048 outputs for a command | A count of their own, then `LIMIT_EXCEEDED` |
 | The risk scan | Its budget, times 64 removals for each step | The slice ends once the output budget is spent |
 | A mass quote | The input: at most 128 removals | The same. Version 5 refused these beyond a budget, which let strangers block a withdrawal of quotes |
+| A change of a listen key | The input: one output for each of at most 256 sessions | The same |
 | The loss of a gateway, a revoked key | One output for each session | The same, and a term of the bound |
 | Voiding, by a mass cancel or a timer | No output, but time for each position with orders | **The same**: see below |
 

@@ -76,6 +76,16 @@ final class OutputBudgetScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void newReduceOnlyOrderReplacesTheLapsedOne() {
+        openProtectedLongs(A, B);
+        closeAndReopenLongs();
+
+        placeOrder(B, Side.SELL, 10, 102, order -> order.isReduceOnly = true);
+
+        assertThat(describeBook()).isEqualTo("| 10@102");
+    }
+
+    @Test
     void excessOfAPartialCloseCannotFlipThePosition() {
         openProtectedLongs(A);
         placeOrder(A, Side.SELL, 6, 100);
@@ -198,17 +208,18 @@ final class OutputBudgetScenarioTest extends ScenarioSupport {
                 implementation == Implementation.PRODUCTION, "the reference engine is too slow for this many orders");
         createAmpleTraders(B, C, D);
         createTrader(A, 22_000);
-        executeTrade(A, B, 2_048, 100);
+        executeTrade(A, B, 2_048 + 20, 100);
         IntStream.range(0, 4).forEach(_ -> placeSellStop(A, 512, 95));
         // This stop fires first and spends the slice of triggers, so the scan fires the others.
         executeTrade(D, B, 64, 100);
         placeSellStop(D, 64, 96);
-        sendCommands(C, 2_048 + 64, _ -> createOrder(Side.BUY, 1, 93).encodeCommand());
-        sendCommands(C, 20, _ -> createOrder(Side.SELL, 1, 94).encodeCommand());
+        sendCommands(C, 2_048 + 64 + 20, _ -> createOrder(Side.BUY, 1, 93).encodeCommand());
         reportPrice(1, 93);
-        assertThat(getPositionLots(A)).isZero();
+        assertThat(getPositionLots(A)).isEqualTo(20);
 
-        assertThat(placeOrder(A, Side.BUY, 20, 94).filledLots()).isEqualTo(20);
+        assertThat(placeOrder(A, Side.SELL, 20, 93, order -> order.isReduceOnly = true)
+                        .filledLots())
+                .isEqualTo(20);
     }
 
     /** Gives each account a long of 10 lots, with a reduce-only order at 101 and a tied stop at 99. */
