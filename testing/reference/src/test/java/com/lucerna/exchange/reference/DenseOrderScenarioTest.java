@@ -151,6 +151,34 @@ final class DenseOrderScenarioTest extends ScenarioSupport {
         assertThat(rejectionCount).isBetween(10, 100);
     }
 
+    @Test
+    void aRequoteAtTheMarginLimitLeavesNoRoomForAnOrder() {
+        createTrader(C, 1_000);
+        driver.sendCommand(C, QuoteMessages.encodeMassQuote(1, 0, new int[] {9_500, 50}, new int[0]));
+        ResultDecoder requote =
+                driver.sendCommand(C, QuoteMessages.encodeMassQuote(1, 0, new int[] {9_400, 99}, new int[0]));
+
+        assertThat(requote.code()).isEqualTo(ResultCode.OK);
+        assertThat(placeOrder(C, Side.BUY, 2, 94).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
+    }
+
+    /** The compared run checks the cached sums after each batch. */
+    @Test
+    void aMarkStopsBeingStaleAtTheEndOfTheGracePeriodWithoutAReport() {
+        createTrader(C, 1_100);
+        createTrader(D, 0);
+        reportPrice(D, 1, 100);
+        executeTrade(C, B, 99, 100);
+        driver.advanceTime(10_000);
+        reportPrice(1, 100);
+        executeTrade(B, C, 1, 100);
+
+        driver.advanceTimeWithoutOutage(31_000);
+        executeTrade(B, C, 1, 100);
+
+        assertThat(getPositionLots(C)).isEqualTo(97);
+    }
+
     private void cancelRandomOrder(int keyId, List<Long> orderIds) {
         long orderId = orderIds.remove(random.nextInt(orderIds.size()));
         assertThat(driver.sendCommand(keyId, Commands.encodeCancel(orderId, "")).code())
