@@ -96,6 +96,35 @@ public record OrderState(
                 result.reason());
     }
 
+    /** Returns this order, which is from an event, with the terms that events omit. */
+    public OrderState withOrigin(long originalCreateTimeMs, SelfTradeMode originalSelfTradeMode) {
+        return new OrderState(
+                orderId,
+                clientOrderId,
+                marketId,
+                side,
+                timeInForce,
+                isPostOnly,
+                isReduceOnly,
+                isMarket,
+                status,
+                priceTicks,
+                quantityLots,
+                filledLots,
+                filledNotional,
+                triggerPriceTicks,
+                expireTimeMs,
+                originalCreateTimeMs,
+                updateTimeMs,
+                reason,
+                requestedLots,
+                originalSelfTradeMode,
+                triggerKind,
+                hasTriggered,
+                stopOptions,
+                extremePriceTicks);
+    }
+
     /** An order that gets its id here is created at {@code timeMs}. */
     private OrderState createCopy(
             long id,

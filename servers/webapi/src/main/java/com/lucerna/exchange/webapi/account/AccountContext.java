@@ -19,6 +19,7 @@ public final class AccountContext {
     final RulesCheck rules;
     final FeedGroups feedGroups;
     final ClosedOrders closedOrders;
+    final OrderOrigins orderOrigins;
     final CancelSuccesses cancelSuccesses;
     final MemoryBudget memory;
     final String quoteAsset;
@@ -35,7 +36,8 @@ public final class AccountContext {
         rules = new RulesCheck(observer);
         feedGroups = new FeedGroups(shared.owners());
         long cacheBytes = Math.min(MAX_CACHE_BYTES, shared.memory().getLimitBytes() / 6) / shared.threadCount();
-        closedOrders = new ClosedOrders(cacheBytes * 3 / 5, shared.memory());
+        closedOrders = new ClosedOrders(cacheBytes * 2 / 5, shared.memory());
+        orderOrigins = new OrderOrigins(cacheBytes / 5, shared.memory());
         cancelSuccesses = new CancelSuccesses(cacheBytes * 2 / 5, shared.memory(), shared.clock());
         memory = shared.memory();
         quoteAsset = shared.quoteAsset();

@@ -25,6 +25,10 @@ import tools.jackson.databind.node.ObjectNode;
 /** The session that this gateway holds for one API key. */
 public final class WebAccount {
     private static final int MAX_CONCURRENT_LISTS = 32;
+
+    /** A feed that is later than this after a result is slower than a read. */
+    private static final long MAX_EVENT_DELAY_MS = 10;
+
     private static final long REFRESH_PERIOD_MS = 10_000;
 
     public final int keyId;
@@ -219,6 +223,31 @@ public final class WebAccount {
                     context.closedOrders.stopWaiting(orderId);
                     return Optional.ofNullable(order);
                 });
+    }
+
+    /** Records an order that this key has placed, and that is open. */
+    public void addOpenOrder(OrderState order) {
+        context.orderOrigins.addOrder(stream.accountId, order);
+    }
+
+    /** Returns whether {@link #describeFromEvent} can be expected to find the order once it is cancelled. */
+    public boolean canDescribeFromEvent(long orderId, String clientOrderId) {
+        return feed.canReadClosedOrders()
+                && context.orderOrigins.mayHaveOrder(stream.accountId, orderId, clientOrderId);
+    }
+
+    /** Returns all terms of an order that has just closed, or nothing if its event is late or it was not placed here. */
+    public CompletableFuture<Optional<OrderState>> describeFromEvent(long orderId) {
+        CompletableFuture<Optional<OrderState>> order = context.closedOrders
+                .waitForOrder(stream.accountId, orderId)
+                .thenApply(context.orderOrigins::completeEvent);
+        if (!order.isDone()) {
+            context.group.scheduleTask(MAX_EVENT_DELAY_MS, () -> {
+                context.closedOrders.stopWaiting(orderId);
+                order.complete(Optional.empty());
+            });
+        }
+        return order;
     }
 
     /** Follows the description of a command that has taken effect, or gives {@code fallback} if its reads take too long. */

@@ -181,15 +181,22 @@ public final class OrderEndpoints {
         return new CancelKey(call, item.getLong("orderId", 0), getClientOrderId(item));
     }
 
-    /** The read for the reply's fields follows the cancel at once, and is repeated if it overtakes it. */
+    /** The reply to the cancel of an order that was placed here comes from its last event. For another, a read follows the cancel at once, and is repeated if it overtakes it. */
     private CompletableFuture<JsonNode> submitCancel(WebAccount account, CancelKey key, int marketId) {
         CompletableFuture<CommandResult> outcome = marketId == 0
                 ? OrderTargets.cancelInAnyMarket(account, key)
                 : OrderTargets.cancelInMarket(account, key, catalog.getMarket(marketId));
-        CompletableFuture<Optional<OrderState>> firstRead =
-                account.session.readOrder(key.orderId(), key.clientOrderId()).exceptionally(_ -> Optional.empty());
+        Function<CommandResult, CompletableFuture<Optional<OrderState>>> orderSource;
+        if (account.canDescribeFromEvent(key.orderId(), key.clientOrderId())) {
+            orderSource = result -> account.describeFromEvent(result.orderId());
+        } else {
+            var firstRead = account.session
+                    .readOrder(key.orderId(), key.clientOrderId())
+                    .exceptionally(_ -> Optional.empty());
+            orderSource = _ -> firstRead;
+        }
         return outcome.thenCompose(result -> account.limitDescription(
-                firstRead.thenCompose(order -> describeCancelledOrder(account, result, order)),
+                orderSource.apply(result).thenCompose(order -> describeCancelledOrder(account, result, order)),
                 formatBareCancel(result)));
     }
 

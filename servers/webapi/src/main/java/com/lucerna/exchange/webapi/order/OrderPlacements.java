@@ -118,6 +118,9 @@ final class OrderPlacements {
         OrderResults.checkResult(result);
 
         OrderState placed = order.order().withResult(result);
+        if (result.status() == OrderStatus.OPEN) {
+            account.addOpenOrder(placed);
+        }
         // A result has no cut size of a cancelled order.
         // Nor does it have the activation price that the engine chose for a trailing stop.
         boolean isComplete = !(placed.stopOptions().isTrailing() && placed.triggerPriceTicks() == 0)

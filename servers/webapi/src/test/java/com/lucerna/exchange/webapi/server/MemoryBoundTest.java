@@ -36,6 +36,8 @@ class MemoryBoundTest {
     @BeforeEach
     void connectTrader() throws Exception {
         trader = fixture.connectTrader();
+        // The first order adds a page to a cache, for good.
+        trader.call(fixture.signRequest("POST", "v1/order", ORDER + "initial"));
         initialBytes = memory.getUsedBytes();
     }
 

@@ -3,8 +3,14 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.webapi.call.ApiException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +135,43 @@ class OrderTargetTest {
         orders.rulesVersion = 6;
 
         assertThat(sendCall("POST", "v1/order", ORDER + "a").status()).isEqualTo(200);
+    }
+
+    @Test
+    void describesACancelledOrderFromItsEventWithoutARead() throws Exception {
+        JsonNode placed = sendCall("POST", "v1/order", ORDER + "a&selfTradePreventionMode=EXPIRE_BOTH")
+                .body();
+        // The scripted shard sends no events by itself. This one shows an amend through another gateway.
+        fixture.runOnShard(
+                () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new OrderEventEncoder())
+                        .sequence(sequence)
+                        .marketId(1)
+                        .side(Side.BUY)
+                        .timeInForce(TimeInForce.GTC)
+                        .status(OrderStatus.CANCELLED)
+                        .reason(OrderReason.CANCEL_REQUESTED)
+                        .orderId(1)
+                        .priceTicks(8)
+                        .quantityLots(1)
+                        .timeMs(9)
+                        .clientOrderId("a")));
+        var readCount = new AtomicInteger();
+        orders.queryListener = readCount::incrementAndGet;
+
+        JsonNode cancelled =
+                sendCall("DELETE", "v1/order", "symbol=M1&origClientOrderId=a").body();
+
+        assertThat(readCount).hasValue(0);
+        assertThat(cancelled.toString()).contains("\"price\":\"8\"", "CANCELED", "EXPIRE_BOTH");
+        assertThat(cancelled.get("time")).isEqualTo(placed.get("time"));
+    }
+
+    @Test
+    void readsACancelledOrderWhoseEventIsLate() throws Exception {
+        sendCall("POST", "v1/order", ORDER + "a");
+
+        assertThat(sendCall("DELETE", "v1/order", "symbol=M1&orderId=1").body().toString())
+                .contains("\"price\":\"5\"", "CANCELED");
     }
 
     @Test
