@@ -4,6 +4,7 @@ import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
@@ -113,9 +114,11 @@ class MemoryBoundTest {
         TestConnection socket = fixture.connect().upgrade("/ws");
         socket.sendBytes("\u0001\u0081\0\0\0\0a".getBytes(ISO_8859_1));
 
-        socket.sendBytes(createPongs(FREE_BYTES * 3 / 4));
+        // The server closes the socket while input is unread, and that reset can discard its close frame.
+        var _ = catchThrowable(() -> socket.sendBytes(createPongs(FREE_BYTES * 3 / 4)));
+        var _ = catchThrowable(socket::readMessage);
 
-        assertThat(socket.readMessage().get("closeReason").asString()).contains("memory");
+        assertThat(memory.getEvictionCount()).isEqualTo(1);
     }
 
     @Test
