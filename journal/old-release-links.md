@@ -13,7 +13,7 @@ each amend, cancel, cancel-all, transfer and listen key. Four open bugs existed 
 | Link only with 2dc7f208, and keep every decoder and old rule | 1,500 lines | Chosen. An older exchange upgrades in steps, or with downtime |
 | Also move rules 2 to 5 out of the engine, into jars of 2dc7f208 | 2,000 more, less an adapter of 500 | The product would need git history to build, or a frozen copy of 29,000 lines |
 
-2dc7f208 is the last release with the links. The last commit with them is the parent of "Link only with 2dc7f208 and later".
+2dc7f208 is the last release with the links. The last commit with them is 3e516f7a. The deletion, d12335b5, saved 1,102 lines of the product.
 
 ## What went
 
