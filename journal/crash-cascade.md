@@ -46,6 +46,24 @@ Lazy funding, which settles only at a fill, took 0.40 against 0.45 of the scan i
 
 The first version limited only the budget. On starved cores the engine seemed idle, so it got the largest slices. Now the budget also falls after a batch of over 2 ms.
 
+## On a cluster
+
+`leveraged.toml` at `--scale 0.25`, cut to 11 s of warm-up and 18 s at 300,000 messages/s, with the gap and a funding rate at 14 s. That breaches 24,600 accounts. All processes ran on one otherwise idle 32-core machine, and the builds alternated.
+No run broke a promise or had a gap in a full feed.
+
+| | 2dc7f208 | ed6096ff |
+| --- | --- | --- |
+| All liquidated, s | 7.4, 9.5, 7.5 | 3.5, 3.3, 2.9 |
+| Refused requests, thousands | 39, 277, 114 | 325, 317, 206 |
+| The worst second's p99, ms | 422, 565, 391 | 598, 541, 426 |
+| The p50 of the third second, ms | 10, 25, 8 | 37, 33, 12 |
+| The vCPUs' wait for the host, s | 8, 14, 3 | 20, 25, 4 |
+
+**The cascade is shorter, but more is refused, and the worst second is no better.** The goal of 3 s for 80,000 accounts, with a p99 of 25 ms and no refusal, is far off.
+The later build also has position rows and the gateways' admission credit, which refuses instead of queueing, so this does not isolate the slices' share. A lower share would trade refusals for a longer cascade, and was not measured.
+
+In both builds the first second has a p50 of 230 to 490 ms. Its cause was not traced. Code that the JIT compiler has not seen during a hold, and first page faults, are the suspects; it is the next thing to profile.
+
 ## Where the time goes
 
 The last profile was taken before the array queues. Of the scan, 43% was deleveraging, 21% fills in the book, 15% prefetching, and 6% the funding sweep. Within those, claims took 14% and drift offsets 7%.
