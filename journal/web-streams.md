@@ -78,3 +78,33 @@ The binary protocol's conflated depth shares the trading connection. The commit 
 
 The trading shards' load fell, but their orders gained nothing, because depth already waits for them to be idle. The one feed shard also authenticates every connection, so logins became five to fifteen times slower,
 which would hurt most after the loss of a gateway. The move needs more feed shards, or logins on a thread of their own.
+
+## Independent test (model-labelled)
+A model that wrote none of this code tested real processes: three operators, three registry replicas and two gateways with heaps of 2 GB. They had five cores, which a full test suite shared, so the delays are only comparable within a run.
+Both gateways took 500 binary orders a second, and only one was flooded, so the other is the control.
+
+**Floods that fill the budget caused no refusals.** In 150 s the flooded gateway refused 909 orders as `OVERLOADED` and the control 833, nearly all in the same intervals and some before the flood. The starved cluster caused them.
+An earlier run with a heap of 512 MB had refused 3 to 7% for 40 s, and had no control. It was not repeated with that heap.
+
+**Floods of refused calls did.** One TLS record holds 2,700 empty frames. Each was parsed, refused and answered before the connection's pause took effect, and a ping had no limit at all. An unchecked `apiKey` also moved such a connection to any call thread, without an input budget.
+The budget bounds live bytes and not the allocation rate, so the collector stalled the shards for up to 1 s. With 200 such connections, three runs each, alternated:
+
+| Build | Allocation stalls | Binary orders refused; none at the control | Slowest keyed call |
+| --- | --- | --- | --- |
+| Before | 28 to 192 in a run | 979, 172, 0 | 6, 9, 20 s |
+| With `OverheadLimiter`, and an input budget from the move on | 0 | 0 | 0.5, 0.7, 0.9 s |
+
+Longer pauses were rejected, because each new connection's first read would still be free. Closing makes the sender pay for a handshake, and those are limited.
+With about 150 reconnections a second, one run had no stall or refusal, and keyed calls took a median of 66 ms, against 86 ms before the flood. `InputFloodTest` covers the fix.
+Input that gets no reply, such as pongs and fragments, is still not paced on the handshake and stream threads. At 24 to 40 MB/s of it, keyed calls took up to 0.6 s.
+
+| Checked on the build before that fix, unless noted | Result |
+| --- | --- |
+| 24,000 trades, against a slow reader and 1,212 cycles of subscribe and unsubscribe | No gap, duplicate or reordering |
+| 12,965 `aggTrade` events, 5,967 of them joined | Each equals its trades, and they are contiguous |
+| Local books from a snapshot and events, while a client polls depth | 538 equal a full snapshot and 1,144 equal `depth20`; none differs |
+| A reader that stops while its ring of 4 MB wraps, after the fix | An exact prefix, then the close reason |
+| Eight keys of one account on shared connections: 1,940 pipelined groups, 5,564 WebSocket pairs, 488 reads through another key, 193 concurrent retries, 1,103 resets at the first call. About half of it after the fix, during 833 evictions | No wrong order, stale read or second execution. One connection with 16 pending calls was evicted with its reason, as the largest holder of a 32 MB budget |
+| A limit of 50 requests a second, with eight keys for 5 s | 298 accepted |
+| Revocation of four keys | No later call succeeded, and their streams closed. The first two calls got 503, and the rest 401 |
+| Balance proofs, when the registry's leader is killed, stopped or paused just after it serves a new epoch; six times | The same epoch again after 1.2 to 3.8 s; no 404 and no earlier epoch |

@@ -145,7 +145,9 @@ public final class WebApiExtension implements GatewayExtension {
         metrics.registerGauge("web_memory_bytes", "Bytes in the web API's queues and caches", memory::getUsedBytes);
         metrics.registerGauge("web_memory_limit_bytes", "The limit of lucerna_web_memory_bytes", memory::getLimitBytes);
         metrics.registerGauge(
-                "web_evicted_connections", "Connections closed for memory since the start", memory::getEvictionCount);
+                "web_evicted_connections",
+                "Connections closed for memory or a flood since the start",
+                memory::getEvictionCount);
         return memory;
     }
 

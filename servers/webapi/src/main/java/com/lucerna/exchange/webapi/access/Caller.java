@@ -18,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
@@ -41,6 +42,8 @@ public final class Caller {
     private final Channel channel;
     private final Authenticator authenticator;
     private final InputGate input;
+    private final OverheadLimiter.Counter overhead;
+    private final Consumer<String> evictionHandler;
     private final Map<Integer, CallSequencer> sequencersByKeyId = new HashMap<>();
     private final Map<Integer, CallSequencer> listenKeySequencersByKeyId = new HashMap<>();
     private final Object address;
@@ -69,9 +72,13 @@ public final class Caller {
             AnonymousCallLimiter newConnections,
             AnonymousCallLimiter signatureChecks,
             KeyOwners keyOwners,
-            ByteRateLimiter inputBeforeLogin) {}
+            ByteRateLimiter inputBeforeLogin,
+            OverheadLimiter overhead) {}
 
-    public Caller(Policy policy, Channel channel, Object source) {
+    /** @param evictionHandler gets the reason, and must close the connection and start no more of its calls */
+    public Caller(Policy policy, Channel channel, Object source, Consumer<String> evictionHandler) {
+        this.evictionHandler = evictionHandler;
+        overhead = policy.overhead().createCounter();
         this.policy = policy;
         this.channel = channel;
         authenticator = new Authenticator(
@@ -158,10 +165,14 @@ public final class Caller {
         if (!hasKey) {
             hasKey = true;
             // A revoked key passes the check of its signature, and never logs in.
-            input.setBudgetIfAbsent(policy.inputBeforeLogin());
+            limitInputUntilLogin();
             limitOutput(MAX_QUEUED_BYTES);
         }
         return key;
+    }
+
+    public void limitInputUntilLogin() {
+        input.setBudgetIfAbsent(policy.inputBeforeLogin());
     }
 
     /** Counts the connection under the first {@code ownerId} other than 0, while {@code isOpen} holds. Any thread may call it. */
@@ -236,11 +247,29 @@ public final class Caller {
         }
     }
 
+    /** Charges a ping or a refused call. Returns false, and has the connection closed, if that is over the limit. */
+    public boolean tryChargeOverhead() {
+        Object currentSource = source;
+        boolean isAdmitted = overhead.tryAddMessage(currentSource, currentSource instanceof OwnerSource);
+        if (!isAdmitted) {
+            evictionHandler.accept("this connection sends too many pings or refused calls");
+        }
+        return isAdmitted;
+    }
+
+    /** A stall can make a whole backlog late. Such a call has a valid signature, so the owner's input budget bounds its rate. */
+    private synchronized boolean isLateCallOfOwner(RuntimeException failure) {
+        return hasOwnerBudget && failure instanceof ApiException error && error.getCode() == ApiException.BAD_TIMESTAMP;
+    }
+
     /** Starts a call. One that fails at once, being malformed or not authentic, is charged as an anonymous call. */
     public <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> call) {
         try {
             return call.get();
         } catch (RuntimeException failure) {
+            if (!isLateCallOfOwner(failure) && !tryChargeOverhead()) {
+                return CompletableFuture.failedFuture(failure);
+            }
             return CompletableFuture.completedFuture(true).thenCompose(_ -> {
                 chargeAnonymousCall(1);
                 return CompletableFuture.failedFuture(failure);

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.webapi.server;
 
 import com.lucerna.exchange.protocol.ApiKey;
-import com.lucerna.exchange.webapi.access.InputGate;
+import com.lucerna.exchange.webapi.access.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,14 +33,14 @@ final class ThreadAffinity extends ChannelInboundHandlerAdapter {
     private final List<Object> heldMessages = new ArrayList<>();
 
     private final IntFunction<EventLoop> loopSelector;
-    private final InputGate input;
+    private final Caller caller;
     private final BooleanSupplier isIdle;
     private boolean hasUpgradeRequest;
 
     /** @param isIdle whether no call is pending, whose reply the present thread would write */
-    ThreadAffinity(IntFunction<EventLoop> loopSelector, InputGate input, BooleanSupplier isIdle) {
+    ThreadAffinity(IntFunction<EventLoop> loopSelector, Caller caller, BooleanSupplier isIdle) {
         this.loopSelector = loopSelector;
-        this.input = input;
+        this.caller = caller;
         this.isIdle = isIdle;
     }
 
@@ -62,7 +62,9 @@ final class ThreadAffinity extends ChannelInboundHandlerAdapter {
             return;
         }
         heldMessages.add(message);
-        input.pauseInput();
+        // The key is unchecked, so anybody can bring input to any call thread.
+        caller.limitInputUntilLogin();
+        caller.getInput().pauseInput();
         context.channel().deregister().addListener(_ -> registerChannel(context, loopSelector.apply(keyId)));
     }
 
@@ -96,7 +98,7 @@ final class ThreadAffinity extends ChannelInboundHandlerAdapter {
             if (!context.isRemoved()) {
                 context.pipeline().remove(this);
             }
-            input.resumeInput();
+            caller.getInput().resumeInput();
         });
     }
 }

@@ -46,8 +46,8 @@ public final class WebServer implements AutoCloseable {
                 acceptLoops, eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
                     // A handshake runs on a thread that also carries public calls, and the first call of each key.
                     if (policy.newConnections().tryAcquire(source, 1)) {
-                        addHandlers(
-                                new ConnectionOutput(channel, memory), tls, api, new Caller(policy, channel, source));
+                        var output = new ConnectionOutput(channel, memory);
+                        addHandlers(output, tls, api, new Caller(policy, channel, source, output.getMemory()::evict));
                         channels.add(channel);
                     } else {
                         channel.close();
@@ -88,9 +88,10 @@ public final class WebServer implements AutoCloseable {
                         // After the aggregator, so that a request that trickles in does not count as activity.
                         new IdleStateHandler(IdleCloser.TIMEOUT_S, 0, 0),
                         new IdleCloser(output),
+                        new PingMeter(caller),
                         new ThreadAffinity(
                                 keyId -> api.selectAccounts(keyId).getLoop(),
-                                caller.getInput(),
+                                caller,
                                 () -> restHandler.getLastResponse().isDone() && webSocketHandler.isIdle()),
                         new UpgradeHandler(streamThreads, restHandler, webSocketHandler),
                         restHandler,

@@ -8,6 +8,7 @@ import com.lucerna.exchange.webapi.access.AnonymousCallLimiter;
 import com.lucerna.exchange.webapi.access.ByteRateLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.access.KeyOwners;
+import com.lucerna.exchange.webapi.access.OverheadLimiter;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import org.agrona.concurrent.EpochClock;
@@ -91,6 +92,7 @@ public record WebSettings(
                 new AnonymousCallLimiter(connectionsPerSecond, clock),
                 new AnonymousCallLimiter(SIGNATURE_CHECKS_PER_SECOND, GUARANTEED_SIGNATURE_CHECKS_PER_SECOND, clock),
                 new KeyOwners(),
-                ByteRateLimiter.createForInput());
+                ByteRateLimiter.createForInput(),
+                new OverheadLimiter(clock));
     }
 }

@@ -31,7 +31,8 @@ class CallerTest {
             new AnonymousCallLimiter(100, () -> 1_000),
             new AnonymousCallLimiter(MAX_SIGNATURE_CHECKS, () -> 1_000),
             new KeyOwners(),
-            ByteRateLimiter.createForInput());
+            ByteRateLimiter.createForInput(),
+            new OverheadLimiter(() -> 1_000));
 
     @Test
     void allKeysOfAnOwnerTakeAtMostHalfOfTheSignatureChecks() {
@@ -74,7 +75,7 @@ class CallerTest {
 
     private boolean isPausedByLargeCall(ByteRateLimiter budget, boolean isRevoked) {
         var channel = new EmbeddedChannel();
-        var caller = new Caller(policy, channel, ADDRESS);
+        var caller = new Caller(policy, channel, ADDRESS, _ -> {});
         channel.pipeline().addLast(caller.getInput());
         var isSessionOpen = new AtomicBoolean(true);
         caller.attachOwner(7, 3, isSessionOpen::get);
@@ -88,7 +89,7 @@ class CallerTest {
     }
 
     private Caller createCaller(int ownerId, int... keyIds) {
-        var caller = new Caller(policy, new EmbeddedChannel(), ADDRESS);
+        var caller = new Caller(policy, new EmbeddedChannel(), ADDRESS, _ -> {});
         for (int keyId : keyIds) {
             caller.attachOwner(keyId, ownerId, () -> true);
         }
