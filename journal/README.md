@@ -1,6 +1,131 @@
 # Journal
 
-The files in this directory record design decisions. `bugs/` has one file for each bug: who found it, its cause, the fix with its
+## Design decisions and measurements
+
+Each file has a problem, the options with their numbers, and what failed. A later file can supersede an earlier one.
+
+- [Account and key changes reach gateways as outputs](account-changes.md)
+- [Administration that does what was asked](administration.md)
+- [Credit in the engine's time](admission-credit.md)
+- [Anonymous clients, and the master secret](anonymous-clients.md)
+- [The shape of the system](architecture.md)
+- [The archive pin](archive-pin.md)
+- [The black-box audit](audit.md)
+- [Proofs of balance](balance-proofs.md)
+- [The baseline against a later commit](baseline.md)
+- [The last gaps for Binance clients](binance-gaps.md)
+- [Bounding the work of orders](bounded-work.md)
+- [Comparing ancestry before terms](branch-ids.md)
+- [Candle streams and price candles](candle-streams.md)
+- [Elections and recovery](consensus.md)
+- [Console and alerts](console-and-alerts.md)
+- [What the fixes since 4cf8e2c cost](cost-of-the-fixes.md)
+- [Where threads run, and what an idle one does](cpu-placement.md)
+- [The time of a liquidation cascade](crash-cascade.md)
+- [Latency in the second of a crash](crash-latency.md)
+- [One manifest, and changes without a restart](deployment-manifest.md)
+- [How much the differential test detects](differential-testing.md)
+- [Wrong disks, and clients after a restore](disk-ownership.md)
+- [Engine capacity](engine-capacity.md)
+- [The engine's cliffs](engine-cliffs.md)
+- [2,048 markets, 67 million accounts, and state that threads can divide](engine-limits.md)
+- [The engine's time on a cluster's log](engine-on-a-cluster-log.md)
+- [Taking a consistent state without a pause](engine-snapshots.md)
+- [Engine speed](engine-speed.md)
+- [Executing a batch while it is being synced](execution-during-sync.md)
+- [One failure detector and one leader placement](failure-detector.md)
+- [A way out of a fatal input](fatal-inputs.md)
+- [Fault runs and test reviews after sites, the replicated registry and rules version 5](fault-runs.md)
+- [Changes to fault tests](fault-test-changes.md)
+- [Feed cursors, and feeds at a million messages a second](feed-cursors.md)
+- [The final measurements](final-measurements.md)
+- [When a gateway writes to a socket](gateway-flushes.md)
+- [Gateway leases](gateway-leases.md)
+- [How a gateway knows what to resend](gateway-resends.md)
+- [How the new cluster follows the old one](handoff.md)
+- [Keeping the history](history-archive.md)
+- [The index guard](index-guard.md)
+- [References in the history index under a retention](index-reference-expiry.md)
+- [A cap on each market's draw from the insurance fund](insurance-cap.md)
+- [Chosen leverage and isolated margin](isolated-margin.md)
+- [Who holds which key](key-custody.md)
+- [Ten million accounts](large-states.md)
+- [The last checks of rules version 6](last-checks.md)
+- [The tail of the acknowledgment latency](latency-tail.md)
+- [A starting server was reported as exited](launcher-exit-check.md)
+- [Leadership follows service](leadership.md)
+- [Leads about the archive](leads-archive.md)
+- [Leads in the clients that needed no change](leads-clients.md)
+- [Leads about the engine and the clocks](leads-engine.md)
+- [Leads about the gateway](leads-gateway.md)
+- [The wrong results, losses and hangs that the manual of 4cf8e2c admitted](leads-manual.md)
+- [Leads and documented limits of the registry and of restore](leads-registry.md)
+- [Leads of the operator's tools](leads-tools.md)
+- [Leads in the web API and the page that needed no change](leads-web.md)
+- [The load generator and the promise check](load-generator.md)
+- [How the log reaches the disk](log-writes.md)
+- [Accounts at their margin limit, and price updates that visit few accounts](margin-limit.md)
+- [Market data as a tier of its own](market-data-tier.md)
+- [Mass quotes, protection and cancel scopes](mass-quotes.md)
+- [Separating the product from its test tools](module-layout.md)
+- [Linking only with the previous release](old-release-links.md)
+- [Latency of the order path](order-path-latency.md)
+- [Retries and order replies](order-retries.md)
+- [Prices after an outage](outage-prices.md)
+- [One budget for a batch's outputs](output-budget.md)
+- [Overload and expensive accounts](overload.md)
+- [Accounts with an owner key](owner-keys.md)
+- [Sub-accounts, risk controls and fee tiers](owners.md)
+- [Parallel windows](parallel-windows.md)
+- [Performance of release 0.1.0](performance-0.1.0.md)
+- [Performance of the builds up to cf74ca9e](performance-earlier-builds.md)
+- [Stops tied to a position](position-stops.md)
+- [An independent check of every promise](promise-check.md)
+- [The reconnect loop](reconnect-loop.md)
+- [The registry's durability](registry-durability.md)
+- [Three replicas of the registry](registry-replicas.md)
+- [Rejoining with an empty disk, and a new cluster's catch-up](rejoin.md)
+- [The release's faults, and the tests that hold them](release-faults.md)
+- [Releasing results ahead of the gateway's sync](release-rule.md)
+- [Replication slots and hole filling](replication-slots.md)
+- [The reproductions of release 4cf8e2c's bugs](reproductions.md)
+- [Restarting all operators](restarts.md)
+- [A return to earlier rules loses nothing, or is aborted](return-to-earlier-rules.md)
+- [Review of the limits that were called inherent](review-of-limits.md)
+- [Code review](review.md)
+- [The cost of the risk features](risk-feature-cost.md)
+- [The run on 1,000 machines](scale-1000-machines.md)
+- [Thirty machines](scale-30-machines.md)
+- [Three sites on separate machines](scale-three-sites.md)
+- [From one machine to a thousand](scale.md)
+- [Schema evolution and message validation](schema-evolution.md)
+- [Spreading busy sessions over shards](shard-balance.md)
+- [What the simulator found](simulator.md)
+- [Single calls, small and large](single-calls.md)
+- [Sites in a deployment](sites.md)
+- [The slowest log](slowest-log.md)
+- [Snapshots, certificates and transfer](snapshot-service.md)
+- [Solvency](solvency.md)
+- [Detecting a stalled engine](stalled-engine.md)
+- [Starved CPUs](starved-cpus.md)
+- [Steady time](steady-time.md)
+- [Stops that stay, and one margin check](stops-and-entry-checks.md)
+- [Finding replaced entries after the log is pruned](term-history.md)
+- [TLS links without a channel pipeline](tls-links.md)
+- [The trading page](trading-page.md)
+- [Trading rules that bound the work of a batch](trading-rules.md)
+- [An upgrade changes the build first, and the rules later](upgrade-in-two-steps.md)
+- [The web API](web-api.md)
+- [Web calls with many keys](web-calls.md)
+- [Web streams, and the web API's memory](web-streams.md)
+- [Where the time of an order goes](where-the-time-goes.md)
+- [Changing the witness set through the log](witness-set.md)
+- [One sync in series](witness-tail.md)
+- [Pacing small writes by the round trip](write-pacing.md)
+
+## Bugs
+
+`bugs/` has one file for each bug: who found it, its cause, the fix with its
 cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`, `fifth-` or `lead-` names a bug that was found while the others were being fixed.
 One that starts with `r6-` was open in release 9953d830, or was found while fixing those.
 The state "open" includes a bug whose remainder is an [inherent limit](../docs/guarantees.md#other-inherent-limits) or exists only with an [earlier release](../docs/compatibility.md).
