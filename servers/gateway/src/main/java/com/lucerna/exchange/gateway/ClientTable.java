@@ -12,7 +12,6 @@ import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +35,17 @@ final class ClientTable {
         void close(ClientConnection client, CloseReason reason, String message);
     }
 
+    /** Repeats a session's login. {@code isAwaited} means that a read or an event of the session waits for the result. */
+    interface Revalidator {
+        void revalidateSession(ClientConnection client, boolean isAwaited);
+    }
+
     private final GatewaySettings settings;
     private final ClientOutput output;
     private final ClusterLinks cluster;
     private final ShardMetrics metrics;
     private final Closer closer;
-    private final Consumer<ClientConnection> revalidateSession;
+    private final Revalidator revalidator;
     private final List<ClientConnection> clients = new ArrayList<>();
     private final Int2ObjectHashMap<ClientConnection> clientsBySessionId = new Int2ObjectHashMap<>();
     private final SessionShares shares;
@@ -69,8 +73,8 @@ final class ClientTable {
             ClusterLinks cluster,
             ShardMetrics metrics,
             Closer closer,
-            Consumer<ClientConnection> revalidateSession) {
-        this.revalidateSession = revalidateSession;
+            Revalidator revalidator) {
+        this.revalidator = revalidator;
         this.settings = settings;
         this.output = output;
         this.cluster = cluster;
@@ -157,7 +161,7 @@ final class ClientTable {
             client.validatedLeaderChangeCount = leaderChangeCount - 1;
         }
         if (client.isLoggedIn()) {
-            startRevalidation(client);
+            startRevalidation(client, /* isAwaited= */ true);
         }
         return false;
     }
@@ -166,10 +170,10 @@ final class ClientTable {
         return client.confirmedLeaderChangeCount == leaderChangeCount;
     }
 
-    private void startRevalidation(ClientConnection client) {
+    private void startRevalidation(ClientConnection client, boolean isAwaited) {
         if (client.validatedLeaderChangeCount != leaderChangeCount) {
             client.validatedLeaderChangeCount = leaderChangeCount;
-            revalidateSession.accept(client);
+            revalidator.revalidateSession(client, isAwaited);
         }
     }
 
@@ -302,7 +306,7 @@ final class ClientTable {
         boolean isLoginDue = nowNs - nextLoginNs >= 0 && client.isLoggedIn();
         if (isLoginDue && !isDraining && client.validatedLeaderChangeCount != leaderChangeCount) {
             nextLoginNs += LOGIN_SPACING_NS;
-            startRevalidation(client);
+            startRevalidation(client, /* isAwaited= */ false);
         }
         if (isLoginDue && isDraining && !client.isToldToMove) {
             nextLoginNs += LOGIN_SPACING_NS;

@@ -234,8 +234,8 @@ public final class GatewayShard implements Agent {
                 queue.isEmpty() ? 0 : NANOSECONDS.toMillis(nowNs - queue.getReceiveTimeNs(queue.getHeadPosition())));
     }
 
-    private void revalidateSession(ClientConnection client) {
-        sessions.revalidateSession(client);
+    private void revalidateSession(ClientConnection client, boolean isAwaited) {
+        sessions.revalidateSession(client, isAwaited);
     }
 
     private void checkClientQueue(ClientConnection client) {

@@ -166,14 +166,20 @@ final class SessionService {
                 .loginId(loginId);
         client.state = ClientConnection.State.LOGGING_IN;
         client.challenge = null;
-        // The grace period of cancel-on-disconnect leaves no time to wait.
-        if (client.cancelsOnDisconnect || isUnavailable(client) || (heldLogins.isEmpty() && hasLoginCredit())) {
+        if (isExemptFromCredit(client) || isUnavailable(client) || (heldLogins.isEmpty() && hasLoginCredit())) {
             forwardLogin(client);
         } else if (heldLogins.size() < gateway.getSettings().maxConnections()) {
             heldLogins.add(client);
         } else {
             rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
         }
+    }
+
+    /** The grace period of cancel-on-disconnect leaves no time to wait, and administration and prices have no limit. */
+    private boolean isExemptFromCredit(ClientConnection client) {
+        return client.cancelsOnDisconnect
+                || client.keyId == Limits.ADMIN_KEY_ID
+                || parts.clients().getShares().isKnownPrivilegedKey(client.keyId);
     }
 
     private boolean hasLoginCredit() {
@@ -234,8 +240,9 @@ final class SessionService {
     }
 
     /** Repeats the connection's login, which the engine accepts without a change only while the session still stands. */
-    void revalidateSession(ClientConnection client) {
-        if (parts.queue().isHalfFull() || !hasLoginCredit()) {
+    void revalidateSession(ClientConnection client, boolean isAwaited) {
+        // Held logins take all credit, so a connected session would get no fill for as long as they arrive.
+        if (parts.queue().isHalfFull() || (!isAwaited && !hasLoginCredit())) {
             client.validatedLeaderChangeCount--;
         } else {
             logLogin(client, LoginKind.REVALIDATION);

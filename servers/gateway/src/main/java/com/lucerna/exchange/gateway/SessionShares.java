@@ -36,6 +36,12 @@ final class SessionShares {
         sessionsByOwner.removeItem(client);
     }
 
+    /** Returns whether the key had the admin or the oracle scope at a recent login on this shard. */
+    boolean isKnownPrivilegedKey(int keyId) {
+        KeyHolder holder = holdersByKeyId.get(keyId);
+        return holder != null && (ScopesDecoder.admin(holder.scopes()) || ScopesDecoder.oracle(holder.scopes()));
+    }
+
     /** Returns false if no owner exceeds its reserve, or if the login is known to have no claim on any session. */
     boolean canReplaceSession(int keyId, int slot) {
         KeyHolder holder = holdersByKeyId.get(keyId);

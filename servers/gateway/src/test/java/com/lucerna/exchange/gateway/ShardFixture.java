@@ -46,6 +46,7 @@ final class ShardFixture {
     boolean hasReadScope = true;
     boolean hasTradeScope = true;
     boolean hasRiskScope;
+    boolean hasOracleScope;
     boolean hasManageScope;
     private long nowMs = -1_234_567;
     private int connectionCount;
@@ -164,6 +165,7 @@ final class ShardFixture {
                         .scopes()
                         .read(hasReadScope)
                         .risk(hasRiskScope)
+                        .oracle(hasOracleScope)
                         .manage(hasManageScope)
                         .trade(hasTradeScope)));
         runUntilIdle();
