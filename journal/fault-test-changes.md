@@ -478,9 +478,21 @@ On its advice, `FreePortsTest` compares all 16 reservations, and `BalanceMemoryT
 | The simulator's upgrade scenarios, `ClockJumpTest`, `WitnessSetTest`, `FeatureFaultTest`, `UpgradeTest` | They raise the rules after the handoff |
 | The tests of returns with and without consent | Deleted with the feature |
 
-The deletion of the early release, and changes of timing, affected these tests. Nobody else has read the changes.
+The deletion of the early release, and changes of timing, affected these tests.
 
 | Test | Change |
 | --- | --- |
 | `SlowSnapshotDiskTest.noOperatorAcceptsADifferentReplayAfterAPowerLossDuringAnElection` | Stricter: it tries eight timings. One showed the open bug in 18 of 30 seeds of 2dc7f208, so unrelated changes made it pass |
 | `UnsyncedReleaseTest`, now `WatermarkRollbackTest` | The cases of the deleted early release are gone. The leader loses power 5 ms after the gateways, because the followers alone can commit an entry, and one case then rolled back its only copies |
+
+A model tester has since read the changes of the early release's deletion and of [the credit](admission-credit.md). These verdicts are model-labelled.
+
+| Test | Verdict |
+| --- | --- |
+| `WatermarkRollbackTest` | Its assertions are as strict or stricter: it also counts events, and detects a copy that is 50 ms old. Its fault is narrower, because the leader and the gateways no longer lose power at the same instant. Without the 5 ms all 18 cases passed too, in one run on a later build. The ages of 117 and 133 ms only probed the deleted window |
+| The four other tests of `UnsyncedReleaseTest`; `ReleaseWindowTest`, `FullReplicationWaitTest` | They needed the deleted setting. `GatewayDiskTest` has taken over the stall of all gateways' disks |
+| `GatewayDiskTest` | Stricter: a second case, with all operators up |
+| `SlowSnapshotDiskTest` | Stricter: the first of its eight timings is the earlier one. The expected failure ends the loop, so the later timings run only once that bug is fixed, or missed |
+| `WatermarkSyncerTest` | As strict for a failed write, which it now injects. It used to move the file away, which the gateway no longer notices, because it keeps the file open |
+| `GatewayChoiceTest` | Stricter: a slow cluster allows one link, where it allowed 17 |
+| `OverloadTest` | No earlier assertion changed. The heavy account now has ten sessions, and the test of jitter reports no wait for the engine |
