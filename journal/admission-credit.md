@@ -45,6 +45,41 @@ At 4,000 requests a second of capacity and 12,000 offered, of which 2,400 are ca
 
 The first column had an engine that published 16 entries together, which exaggerates its swings.
 
+## Real processes
+`reference.toml` with 3 million orders and 40,300 sessions, on an idle 32-core machine. After 12 s at 200,000/s, the engines spun for eleven times their execution time, and 300,000/s were offered for 25 s.
+Three alternated runs each, in order, **before the two corrections below.** The old build is the commit before the credit.
+
+| Figure | Before | With the credit |
+| --- | --- | --- |
+| p99 at 200,000/s, normal engine, ms | 15.9, 3.6, 3.0 | 8.2, 3.7, 3.8 |
+| Overload: p50, ms | 840, 745, 754 | 32, 29, 30 |
+| p99 of the phase, ms | 5,145, 1,671, 1,565 | 778, 471, 692 |
+| p99 of a second, from the fourth on, ms | 930 to 7,078 | 39 to 125 |
+| **Accepted a second** | 114,000, 113,000, 125,000 | **75,000, 95,000, 83,000** |
+| Cancels refused, which alone about equal the capacity | 9.0, 4.4, 4.0% | 11.4, 4.9, 6.9% |
+| Reads' p99, s; conflated updates a second, of 40,000 | 5.0; 3,700 to 6,000 | 0.8 to 1.3; 40,000 |
+| Logins a second, of which 20 are churn | 22 to 25 | 21 |
+
+The first pair had 17 and 27 s of steal, and the others 0 to 5 s.
+
+### A short backlog makes small batches
+The accepted rate fell by 16 to 34%. The first guess was that the fair share admits costlier requests, but a load of makers alone lost as much. The likely cause is the fixed cost of a batch: 64 batches
+in flight over 25 ms are 2,500 a second, where a backlog of a second had only full ones. The leader now leaves a sixth of its execution wait, and at most 3 ms, between partial batches. In the simulator, with
+a batch that costs as much as 4 commands at 24,000 a second, that raised the accepted rate from 15,800 to 22,400, and p99 fell from 37 to 20 ms.
+
+**That gain is not measured on real processes.** On five cores of a machine with a load average above 130, the credit accepted about 13,000 a second with or without it, and the old rules about 40,000.
+Batches were rare there already, so their fixed cost may not be the whole cause.
+
+### An engine that waits for a CPU
+If the engine's wait is long at any load, the credit is below what is in flight, and shrinks with the rate. On simulated operators with mean CPU waits of 60 ms, the accepted rate fell from 2,400 to 95 a second.
+The limits now end when the rate has halved and the latency has stayed high for 300 ms. They can start again, so an engine with a constant wait of 100 ms still has 23% refused at half of its capacity.
+The same run moved 20 of 40 clients. A gateway now counts as isolated only after a silence that the leader's recent delays do not explain, and that seed moves none.
+
+### The start of a starvation
+The spacing of batches changed the timing of `SlowOperatorTest`, which then saw `NO_MAJORITY` on operators with mean CPU waits of 200 ms. That happened in 7 of 40 seeds, and in 6 without the spacing, always in the
+first 4 s: the gateway learns the leader's delays only once they have ended. It now also names no lost majority while most operators have sent a late frame within 1.5 s. None of the 40 seeds shows it. The price is that a
+majority which is lost directly after such delays is refused as `OVERLOADED` for up to 1.5 s.
+
 ## Where the time goes now
 The limit starts after three intervals of growth, so that a stall refuses nothing. By then the backlog is 150 to 350 ms, and the first second of an overload has such a p99. Only a queue in the gateway could refuse those requests after the fact.
 A slowdown of the engine that lasts about 100 ms and queues more than 50 ms now causes refusals; before, it had 500 ms.

@@ -1,5 +1,7 @@
 # Overload and expensive accounts
 
+[Credit in the engine's time](admission-credit.md) has replaced the rules of the first two sections.
+
 ## Short queues
 The release refused only after 500 ms of queueing, so at 2,000,000/s accepted orders waited 540 ms.
 

@@ -38,6 +38,9 @@ final class RequestCredit {
 
     private static final double MAX_DRAINED_RATIO = 0.9;
 
+    /** Longer than the effect of a failover, which as one interval counts for at most a third of it. */
+    private static final long INEFFECTIVE_TIMEOUT_NS = MILLISECONDS.toNanos(300);
+
     private static final int MAX_RETRY_AFTER_MS = 1_000;
 
     private final ResultMeter meter;
@@ -53,6 +56,7 @@ final class RequestCredit {
     private double peakRate;
     private long drainStartCount = Long.MAX_VALUE;
     private long drainStartNs;
+    private long ineffectiveNs;
 
     RequestCredit(ResultMeter meter) {
         this.meter = meter;
@@ -98,6 +102,7 @@ final class RequestCredit {
                     load.shardCount() == 0 ? interval.rate() : (double) load.requestsPerSecond() / load.shardCount();
             shareRate = (interval.rate() + Math.min(meanRate, 2 * interval.rate())) / 2;
             updateTransit(interval);
+            endLimitsIfIneffective(interval);
             long transitNs = Math.min(interval.transitNs(), maxTransitNs);
             orders.updateCredit(transitNs);
             cancels.updateCredit(transitNs);
@@ -130,6 +135,26 @@ final class RequestCredit {
             drainStartNs = nowNs;
         } else if (!cancels.isActive && nowNs - drainStartNs >= DRAIN_TIMEOUT_NS) {
             cancels.start(nowNs);
+        }
+    }
+
+    /** An engine that mostly waits for a CPU has a long wait at any load. A credit below that would shrink with the rate, to nothing. */
+    private void endLimitsIfIneffective(ResultMeter.Interval interval) {
+        long latencyNs = interval.transitNs() + interval.backlogNs();
+        if (!isLimited()
+                || interval.rate() >= peakRate / 2
+                || latencyNs <= Math.min(interval.transitNs(), maxTransitNs) + cancels.maxBacklogNs) {
+            ineffectiveNs = 0;
+            return;
+        }
+        // A queue above every credit explains the latency by itself.
+        if (interval.minUnansweredCount() <= cancels.maxCredit) {
+            ineffectiveNs += Math.min(interval.durationNs(), INEFFECTIVE_TIMEOUT_NS / 3);
+        }
+        if (ineffectiveNs >= INEFFECTIVE_TIMEOUT_NS) {
+            orders.isActive = false;
+            cancels.isActive = false;
+            usualTransitNs = latencyNs;
         }
     }
 

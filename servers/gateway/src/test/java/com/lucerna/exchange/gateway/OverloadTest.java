@@ -47,6 +47,9 @@ class OverloadTest {
     /** The latency without a queue. */
     private int transitMs;
 
+    /** Whether that latency is the engine's wait for a CPU. */
+    private boolean isTransitAtEngine;
+
     private byte[] heavyCommand = TestMessages.ORDER;
 
     private TestClient logIn(int accountId, int sessionId) {
@@ -233,6 +236,19 @@ class OverloadTest {
     }
 
     @Test
+    void engineThatWaitsForACpuAtAnyLoadKeepsMostOfItsResults() {
+        runFor(1_000, 50, CAPACITY_PER_MS);
+        isTransitAtEngine = true;
+        transitMs = 100;
+        runFor(2_000, 50, CAPACITY_PER_MS);
+        refusedCounts.clear();
+
+        runFor(5_000, 50, CAPACITY_PER_MS);
+
+        assertThat(refusedCounts.getOrDefault(heavy, 0)).isLessThan(5_000 * 50 / 2);
+    }
+
+    @Test
     void refusesCancelsOnlyIfTheyAloneExceedTheCapacity() {
         runFor(300, 300, CAPACITY_PER_MS);
         heavyCommand = TestMessages.CANCEL;
@@ -294,8 +310,9 @@ class OverloadTest {
                     count < resultsPerMs && !backlog.isEmpty() && nowMs - backlog.getFirst().sendTimeMs >= transitMs;
                     count++) {
                 Request request = backlog.removeFirst();
-                fixture.leader.executionWaitUs =
-                        isEngineTheLimit ? 1_000 * (nowMs - request.sendTimeMs - transitMs) : 0;
+                fixture.leader.executionWaitUs = isEngineTheLimit
+                        ? 1_000 * (nowMs - request.sendTimeMs - (isTransitAtEngine ? 0 : transitMs))
+                        : 0;
                 fixture.leader.sendResults(request.client, request.sequence);
                 maxLatencyMs = Math.max(maxLatencyMs, nowMs - request.sendTimeMs);
             }

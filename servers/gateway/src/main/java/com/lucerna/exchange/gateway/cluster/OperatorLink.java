@@ -46,6 +46,8 @@ public final class OperatorLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorLink.class);
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
     private static final long HEARTBEAT_INTERVAL_NS = SECONDS.toNanos(1);
+    private static final long LATE_FRAME_NS = MILLISECONDS.toNanos(100);
+    private static final long SLOWNESS_MEMORY_NS = MILLISECONDS.toNanos(1_500);
     private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(75);
     private static final long MIN_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(20);
     private static final long MAX_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(250);
@@ -93,6 +95,7 @@ public final class OperatorLink {
     private boolean isOpen;
     private boolean needsFlush;
     private long lastReceiveNs;
+    private long slownessEndNs;
     private long lastSendNs;
     private long nextConnectNs;
     private long reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
@@ -118,6 +121,7 @@ public final class OperatorLink {
         this.identity = identity;
         this.handler = handler;
         nextConnectNs = context.clock().nanoTime();
+        slownessEndNs = nextConnectNs;
     }
 
     /** Returns a second link to this order port, for its status alone, or null if the operator's release has none. */
@@ -235,6 +239,11 @@ public final class OperatorLink {
 
     public boolean isResponsive(long nowNs) {
         return isOpen && nowNs - lastReceiveNs < SILENCE_THRESHOLD_NS;
+    }
+
+    /** Returns whether the operator is connected, and has recently sent a frame after missing a status. */
+    boolean isSlow(long nowNs) {
+        return isOpen && nowNs - slownessEndNs < 0;
     }
 
     public PeerIdentity getIdentity() {
@@ -369,7 +378,11 @@ public final class OperatorLink {
                 disconnect("malformed frame: " + e.getMessage());
                 return;
             }
-            lastReceiveNs = context.clock().nanoTime();
+            long nowNs = context.clock().nanoTime();
+            if (nowNs - lastReceiveNs > LATE_FRAME_NS) {
+                slownessEndNs = nowNs + SLOWNESS_MEMORY_NS;
+            }
+            lastReceiveNs = nowNs;
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == OperatorStatusDecoder.TEMPLATE_ID) {
                 if (wrapDecoder(statusDecoder, buffer, offset).historyId() != context.historyId()) {

@@ -12,7 +12,21 @@ final class BatchWindow {
 
     private static final long MAX_QUEUED_EXECUTION_NS = 1_000_000;
 
+    private static final long MIN_BACKLOG_NS = 2_000_000;
+    private static final long MAX_BATCH_INTERVAL_NS = 3_000_000;
+    private static final int BATCHES_PER_BACKLOG = 6;
+
     private BatchWindow() {}
+
+    /**
+     * Returns the least time between two partial batches. Inputs that would wait for the engine anyway form fewer batches, each of
+     * which has a fixed cost (journal/admission-credit.md).
+     */
+    static long getMinIntervalNs(long executionWaitNs) {
+        return executionWaitNs < MIN_BACKLOG_NS
+                ? 0
+                : Math.min(MAX_BATCH_INTERVAL_NS, executionWaitNs / BATCHES_PER_BACKLOG);
+    }
 
     /** Returns the count from which only full batches are appended, given the duration of the last one. */
     static int getMaxPartialCount(boolean hasPendingWork, long executionNs) {

@@ -41,6 +41,7 @@ public final class LogAppender {
     private long lastAppendedTerm = NO_TERM;
     private long lastAppendedIndex;
     private long rulesRaiseIndex;
+    private long lastAppendNs;
     private long outstandingBytes;
     private long doneBytes;
     private long lastProgressNs;
@@ -145,6 +146,7 @@ public final class LogAppender {
         }
         lastAppendedTerm = projectedTerm;
         lastAppendedIndex = index;
+        lastAppendNs = cycleTimeNs;
         rulesRaiseIndex = entry.getKind() == EntryKind.RAISE_RULES ? index : rulesRaiseIndex;
         outstanding.addLong(index);
         outstanding.addLong(length);
@@ -174,6 +176,10 @@ public final class LogAppender {
 
     public long getOutstandingBytes() {
         return outstandingBytes;
+    }
+
+    long getLastAppendAgeNs() {
+        return cycleTimeNs - lastAppendNs;
     }
 
     /** See {@link ExecutionWait}. */

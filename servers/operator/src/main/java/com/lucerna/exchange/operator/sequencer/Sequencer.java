@@ -310,6 +310,10 @@ public final class Sequencer {
                 >= BatchWindow.getMaxPartialCount(engineStatus.hasPendingWork(), engineStatus.getExecutionNs())) {
             return inputs.hasFullBatch();
         }
+        if (outstandingCount >= BatchWindow.MIN_BATCH_COUNT
+                && appender.getLastAppendAgeNs() < BatchWindow.getMinIntervalNs(appender.getExecutionWaitNs())) {
+            return inputs.hasFullBatch();
+        }
         if (inputs.getQueuedBytes() > 0 || reads.needsEntry() || isBatchRequested) {
             return true;
         }

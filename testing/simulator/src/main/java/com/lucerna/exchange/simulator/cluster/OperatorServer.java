@@ -66,6 +66,7 @@ public final class OperatorServer extends Server {
     private boolean isRegistryCut;
     private boolean isEngineStalled;
     private long commandCostNs;
+    private int commandsPerBatch;
     private long unpaidCostNs;
     private long engineFreeNs;
     private long durableIndex;
@@ -182,6 +183,11 @@ public final class OperatorServer extends Server {
         commandCostNs = costNs;
     }
 
+    /** Sets the fixed cost of a batch, as a number of commands. It is 0 at first. */
+    public void setBatchCost(int commandCount) {
+        commandsPerBatch = commandCount;
+    }
+
     /** Stops the engine's thread alone, until the returned action runs. */
     public Runnable stallEngine() {
         isEngineStalled = true;
@@ -212,7 +218,10 @@ public final class OperatorServer extends Server {
                 : productionEngine;
         var checked = new CheckedEngine(
                 new FailingEngine(
-                        new SlowEngine(inner, commandCount -> unpaidCostNs += commandCount * commandCostNs),
+                        new SlowEngine(
+                                inner,
+                                commandCount -> unpaidCostNs += commandCount * commandCostNs,
+                                () -> commandsPerBatch),
                         position -> isFailingPosition.test(position),
                         position -> position == fatalPosition),
                 environment.executions(),

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -20,14 +21,17 @@ public final class SlowEngine extends DelegatingEngine {
 
     private final RequestsInputDecoder requests = new RequestsInputDecoder();
     private final IntConsumer workHandler;
+    private final IntSupplier commandsPerBatch;
 
-    public SlowEngine(Engine delegate, IntConsumer workHandler) {
+    public SlowEngine(Engine delegate, IntConsumer workHandler, IntSupplier commandsPerBatch) {
         super(delegate);
         this.workHandler = workHandler;
+        this.commandsPerBatch = commandsPerBatch;
     }
 
     @Override
     public void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
+        workHandler.accept(commandsPerBatch.getAsInt());
         for (int item = offset; item < offset + length; item = MessageList.getNextItemOffset(inputs, item)) {
             workHandler.accept(countWork(inputs, item + MessageList.LENGTH_BYTES));
         }

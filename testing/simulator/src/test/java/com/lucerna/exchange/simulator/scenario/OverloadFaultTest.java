@@ -78,6 +78,20 @@ class OverloadFaultTest {
         });
     }
 
+    @Test
+    void shortBacklogDoesNotSpendTheEngineOnSmallBatches() {
+        runInOverload((simulation, overload) -> {
+            int capacityPerSecond = 24_000;
+            simulation.getActiveCluster().getOperators().forEach(operator -> operator.setBatchCost(4));
+            overload.setLoad(3 * capacityPerSecond, capacityPerSecond);
+            overload.measureSecond();
+
+            Sample sample = overload.measureSecond();
+            assertThat(sample.getAcceptedCount()).isGreaterThan(capacityPerSecond * 90 / 100);
+            assertThat(sample.getP99Ms()).isLessThan(50);
+        });
+    }
+
     private static void assertServiceIsSteady(Overload overload) {
         assertThat(measureSeconds(overload, 2)).allSatisfy(sample -> {
             assertThat(sample.getAcceptedCount()).isGreaterThan(CAPACITY_PER_SECOND * 95 / 100);
