@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.sbe.MarginMode;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -236,6 +237,71 @@ final class IndexGuardScenarioTest extends ScenarioSupport {
         assertThat(placeOrder(C, Side.BUY, 11, 100).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
         assertThat(placeOrder(C, Side.BUY, 10, 100).filledLots()).isEqualTo(10);
         assertThat(driver.sendCommand(A, Commands.encodeWithdraw(1)).code()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void laggingIndexGivesNoLeverageUntilItHasCaughtUp() {
+        createTrader(C, 1_000);
+        reportEvery(1_000, 1, 94);
+        reportEvery(1_000, 3, 70);
+        assertConfirmed(94);
+        placeOrder(B, Side.SELL, 200, 94);
+
+        // At the known price of 70, these 100 lots would have a deficit of 1,400.
+        assertThat(placeOrder(C, Side.BUY, 100, 94).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
+        assertThat(placeOrder(C, Side.BUY, 10, 94).filledLots()).isEqualTo(10);
+        assertThat(placeOrder(C, Side.BUY, 1, 94).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
+        assertThat(driver.queryAccount(C).withdrawable()).isEqualTo(convertToCash(60));
+
+        reportEvery(1_000, 1, 70);
+
+        assertConfirmed(70);
+        placeOrder(B, Side.SELL, 50, 70);
+        assertThat(placeOrder(C, Side.BUY, 50, 70).filledLots()).isEqualTo(50);
+    }
+
+    @Test
+    void laggingIndexKeepsTheNotionalOfAnEarlierPositionFromWithdrawal() {
+        createTrader(C, 500);
+        executeTrade(C, B, 10, 100);
+        reportEvery(1_000, 1, 94);
+        reportEvery(1_000, 3, 70);
+        assertConfirmed(94);
+
+        assertThat(driver.sendCommand(C, Commands.encodeWithdraw(1)).code()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        placeOrder(B, Side.BUY, 10, 93);
+        assertThat(placeOrder(C, Side.SELL, 10, 93).filledLots()).isEqualTo(10);
+    }
+
+    @Test
+    void isolatedPositionKeepsItsCollateralUntilALaggingIndexHasCaughtUp() {
+        createTrader(C, 2_000);
+        driver.sendCommand(C, Commands.encodeMarginMode(1, MarginMode.ISOLATED));
+        reportEvery(1_000, 1, 94);
+        placeOrder(B, Side.SELL, 10, 100);
+        assertThat(placeOrder(C, Side.BUY, 10, 100).filledLots()).isEqualTo(10);
+
+        reportEvery(1_000, 3, 70);
+
+        assertConfirmed(94);
+        assertThat(driver.queryAccount(C).withdrawable()).isEqualTo(convertToCash(1_000));
+        reportEvery(1_000, 1, 70);
+        assertConfirmed(70);
+        assertThat(driver.queryAccount(C).withdrawable()).isGreaterThan(convertToCash(1_000));
+        assertThat(getPositionLots(C)).isEqualTo(10);
+    }
+
+    @Test
+    void marginOfAnotherOrderOpensNoIsolatedPositionAtALaggingIndex() {
+        createTrader(C, 2_000);
+        driver.sendCommand(C, Commands.encodeMarginMode(1, MarginMode.ISOLATED));
+        assertThat(placeOrder(C, Side.BUY, 100, 50).code()).isEqualTo(ResultCode.OK);
+        reportEvery(1_000, 1, 94);
+        reportEvery(1_000, 3, 70);
+        assertConfirmed(94);
+        placeOrder(B, Side.SELL, 10, 94);
+
+        assertThat(placeOrder(C, Side.BUY, 10, 94).code()).isEqualTo(ResultCode.INSUFFICIENT_MARGIN);
     }
 
     @Test

@@ -17,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.UpdateListenKeyEncoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Inputs;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,21 @@ final class ListenKeyScenarioTest extends ScenarioSupport {
                 .containsExactly(1, 1);
         assertThat(driver.logInKey(A, Limits.FIRST_WEB_SLOT + 2, false).listenKeyGeneration())
                 .isOne();
+    }
+
+    /** The output budget defers no notice, so the bound for each input byte must cover them. */
+    @Test
+    void noticesOfRepeatedDeletionsStayWithinTheOutputBoundOfTheirInput() {
+        for (int index = 1; index < 255; index++) {
+            driver.logInKey(A, Limits.FIRST_WEB_SLOT + index, false);
+        }
+        EncodedMessage requests = driver.encodeNextRequests(
+                A,
+                IntStream.range(0, 16)
+                        .mapToObj(index -> encodeAction(index % 2 == 0 ? CREATE : DELETE))
+                        .toList());
+
+        assertThat(driver.executeInputs(requests)).hasSizeBetween(8 * 255, 32 * requests.getLength());
     }
 
     @Test
@@ -142,7 +158,10 @@ final class ListenKeyScenarioTest extends ScenarioSupport {
     }
 
     private ResultDecoder sendAction(ListenKeyAction action) {
-        return driver.sendCommand(
-                A, EncodedMessage.encodeMessage(new UpdateListenKeyEncoder(), command -> command.action(action)));
+        return driver.sendCommand(A, encodeAction(action));
+    }
+
+    private static EncodedMessage encodeAction(ListenKeyAction action) {
+        return EncodedMessage.encodeMessage(new UpdateListenKeyEncoder(), command -> command.action(action));
     }
 }

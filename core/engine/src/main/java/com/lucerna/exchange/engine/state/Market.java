@@ -184,6 +184,11 @@ public final class Market {
         return MarketRecord.UNCONFIRMED_PRICE_TICKS.get(record) != 0;
     }
 
+    /** Returns whether the only source has reported a move beyond the index that has not lasted yet. */
+    public boolean hasWaitingReports() {
+        return MarketRecord.WAITING_REPORT_COUNT.get(record) != 0;
+    }
+
     public boolean hasFreshIndex(long nowMs) {
         return MarketRecord.INDEX_PRICE_TICKS.get(record) != 0
                 && !hasUnconfirmedPrice()

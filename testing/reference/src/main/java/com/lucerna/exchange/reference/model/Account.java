@@ -214,6 +214,12 @@ final class Account {
                 : position.computeNotional());
     }
 
+    long computeLaggingNotional(long nowMs) {
+        return sumOverPositions(position -> position.market.guard.hasWaitingReports() || !position.market.isLive(nowMs)
+                ? position.computeNotional()
+                : 0);
+    }
+
     private long sumOverPositions(ToLongFunction<Position> term) {
         return positions.values().stream().mapToLong(term).reduce(0, Math::addExact);
     }

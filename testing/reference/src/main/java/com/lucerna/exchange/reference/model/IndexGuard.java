@@ -39,6 +39,10 @@ final class IndexGuard {
         return higher - Math.min(first, second) <= Arithmetic.applyPpmFloor(higher, thresholdPpm);
     }
 
+    boolean hasWaitingReports() {
+        return !waitingReports.isEmpty();
+    }
+
     void clearHistory() {
         recentIndexes.clear();
         waitingReports.clear();

@@ -227,7 +227,9 @@ final class Margins {
     }
 
     private boolean hasCurrentMark(Market market) {
-        return market.isLive(state.steadyMs) && !state.isOutdated(market);
+        return market.isLive(state.steadyMs)
+                && !state.isOutdated(market)
+                && !(state.hasRules(RulesVersion.V7) && market.guard.hasWaitingReports());
     }
 
     private void releaseCash(MarginSetting setting) {
@@ -236,9 +238,12 @@ final class Margins {
         setting.addedMargin = account.getNonzeroPositions().isEmpty() ? 0 : setting.addedMargin;
         List<OpenLots> orders =
                 listOpenLots(setting, order -> order.isInvalidated() && state.hasRules(RulesVersion.V6));
+        long collateral = Math.max(
+                account.computeCollateral(state.steadyMs),
+                state.hasRules(RulesVersion.V7) ? account.computeLaggingNotional(state.steadyMs) : 0);
         long freeCash = computeFreeCash(
                 account,
-                Math.max(computeRequiredEquity(setting, orders), account.computeCollateral(state.steadyMs)),
+                Math.max(computeRequiredEquity(setting, orders), collateral),
                 computeRequiredCash(setting, orders));
         long openingLots = orders.stream()
                 .mapToLong(order -> computeExposureLots(setting, orders, order.side()))

@@ -412,7 +412,10 @@ final class Matching {
                     && equity - maintenanceMargin
                             >= Math.min(0, account.computeEquity() - account.computeMaintenanceMargin());
         }
+        boolean isLagging = state.hasRules(RulesVersion.V7) && market.guard.hasWaitingReports();
         return hasCollateral
+                && !(isLagging && account.isIsolated() && market.isLive(state.steadyMs))
+                && (!isLagging || equity >= filled.computeLaggingNotional(state.steadyMs))
                 && Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
                 && !filled.exceedsNotionalLimit()
                 && Math.abs(filled.getPosition(market).lots) <= market.parameters.maxPositionLots;

@@ -143,6 +143,9 @@ final class Solvency {
         if (state.hasRules(RulesVersion.V3)) {
             reserve = Math.max(reserve, account.computeCollateral(state.steadyMs));
         }
+        if (state.hasRules(RulesVersion.V7)) {
+            reserve = Math.max(reserve, account.computeLaggingNotional(state.steadyMs));
+        }
         long held = computeHeldGain(account);
         if (account.id <= Limits.FEE_ACCOUNT_ID && isHolding) {
             held = account.cash;

@@ -217,7 +217,9 @@ public final class IsolatedMargin {
 
     /** Returns whether a position in {@code market} keeps collateral, or blocks its account's transfers. */
     private boolean restrictsRelease(Market market) {
-        return !market.isLive(state.getSteadyMs()) || OutagePrices.isOutdated(state, market);
+        return !market.isLive(state.getSteadyMs())
+                || OutagePrices.isOutdated(state, market)
+                || margin.isLagging(market);
     }
 
     private void releaseCash(int isolatedId) {

@@ -231,6 +231,11 @@ public final class MarginCalculator {
         if (AccountRecord.MAX_GROSS_NOTIONAL.get(account) + addedNotional > EngineLimits.MAX_ACCOUNT_NOTIONAL) {
             return false;
         }
+        if (!isReducing
+                && isLagging(market)
+                && !canOpenWhileLagging(account, market, storedLots, newLots, pendingEquity + equityChange)) {
+            return false;
+        }
         boolean needsFullCollateral =
                 !markets.areAllLive(state.getSteadyMs()) && state.getRules().requiresNonLiveCollateral();
         if (minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
@@ -304,6 +309,7 @@ public final class MarginCalculator {
         long minEquity = getMinEquity(account);
         long spareEquity = minEquity - maxLoss - 2 * (AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newMargin);
         return spareEquity >= 0
+                && !isLagging(market)
                 && minEquity <= MAX_BOUND_ERROR / 2
                 && AccountRecord.MAX_GROSS_NOTIONAL.get(account)
                         <= EngineLimits.MAX_ACCOUNT_NOTIONAL - EngineLimits.MAX_NOTIONAL
@@ -329,6 +335,35 @@ public final class MarginCalculator {
                         >= computeBasisGain(account) + Math.max(0, computeBasisGain(market, newLots - storedLots));
     }
 
+    /** Traders know where a lagging index will be in 3 s, so leverage at its mark would let them choose a deficit. */
+    boolean isLagging(Market market) {
+        return market.hasWaitingReports() && state.getRules().guardsIndex();
+    }
+
+    private boolean canOpenWhileLagging(long account, Market market, int storedLots, long newLots, long equityChange) {
+        if (MarginSettings.isIsolated(AccountRecord.ACCOUNT_ID.get(account)) && market.isLive(state.getSteadyMs())) {
+            // Its equity may include the margin of another order, which a cancel in a live market returns.
+            return false;
+        }
+        long addedNotional = market.getNotional(Math.abs(newLots) - Math.abs(storedLots), market.getMarkTicks());
+        evaluateAccount(account);
+        return equity + equityChange >= computeLaggingNotional(account) + addedNotional;
+    }
+
+    /** Returns the notional of the account's positions in markets that lag or are not live. */
+    private long computeLaggingNotional(long account) {
+        long notional = 0;
+        for (long row = PositionRows.findFirstNonzeroRow(account);
+                row != NO_RECORD;
+                row = PositionRows.findNextNonzeroRow(account, row)) {
+            Market market = markets.getRowMarket(row);
+            if (isLagging(market) || !market.isLive(state.getSteadyMs())) {
+                notional += market.getNotional(Math.abs(PositionRows.LOTS.get(row)), market.getMarkTicks());
+            }
+        }
+        return notional;
+    }
+
     public boolean hasNonLivePosition(long account) {
         return computeNonLiveNotional(account) != 0;
     }
@@ -342,7 +377,8 @@ public final class MarginCalculator {
     /** Evaluates the account, and returns the cash that it can lose while it keeps {@code minEquity}, {@code minCash}, its collateral and its held gain. */
     long computeFreeCash(long account, long minEquity, long minCash) {
         long collateral = state.getRules().requiresNonLiveCollateral() ? computeCollateral(account) : 0;
-        return computeSurplusCash(account, Math.max(minEquity, collateral), minCash);
+        long laggingNotional = state.getRules().guardsIndex() ? computeLaggingNotional(account) : 0;
+        return computeSurplusCash(account, Math.max(minEquity, Math.max(collateral, laggingNotional)), minCash);
     }
 
     /** As {@link #computeFreeCash}, but the account need not keep its collateral. */
