@@ -39,7 +39,7 @@ The stored value 0 selects it. So markets from earlier rules have the default wi
 | The least extreme report since the move began | In a fall of 10% and, 0.1 s later, 20% more, the second part counts after 5.9 s |
 | The least extreme report of the last 3 s, from a queue of one report in 500 ms | Chosen. Each part of a move counts 3 to 3.5 s after its report, plus the time to the next report |
 
-The last choice has a cost. While the only source keeps falling faster than the threshold in 3 s, the market is live at a mark that is 3 s old, and gives leverage there. The other
+The last choice has a cost. While the only source keeps falling faster than the threshold in 3 s, the market is live at a mark that is 3 s old, which at first [gave leverage](#independent-test-model-labelled). The other
 choice was to liquidate nobody until the fall slows, which turns every margin into a deficit. A second source removes both.
 
 An outage drops the queue, since a report from before it and a resent one after it could both be from one wrong second. A stall of 3 to 5 s is no outage, and reports carry no time of
@@ -66,3 +66,20 @@ A wrong second ends between two scrapes of the metrics. So the state counts unco
 
 The load generator reports through three keys, so its gaps take one update under the default threshold. With two keys, a move within the threshold would take two updates of the mean.
 Tests of what follows from a gap set the threshold to 1,000,000, at which the engine behaves as under rules version 6.
+
+## Independent test (model-labelled)
+
+A model that wrote none of the guard listed five markets on 2dc7f208, upgraded that exchange live, raised its rules, and reported prices through the SDK. Each case ran once, on shared cores, with the default threshold and timeout.
+
+| Case | Result |
+| --- | --- |
+| The only source reports 10 for 100, for 1 s | No balance changed, and the stop stayed. In a later such case `cluster status` named the market |
+| It reports a fall of 30% every second | Liquidated after 3.2 s |
+| It reports 94, and 70 from 2 s later | **A bug, now fixed.** The market was live at 94 while everyone knew of 70. Two accounts with 2,200 opened opposite positions and ended with 3,739; the fund paid 1,545 |
+| One of two sources stops, and the other reports the fall | Liquidated after 13.1 s, which misses the goal of 5 s. A stopped source and a right one beside a wrong one give the same log, so this stays |
+| Two wrong reports are sent together, and all operators pause for 3.2 s between them | Liquidated at the wrong price. The log equals that of a source that reports every 3 s, so this stays. With a request lifetime of 1 s the move remained unconfirmed |
+| A wrong first price | It counts, and the right one replaces it after 3 s |
+
+The fix adds no state: a market lags while it has waiting reports, and then opening fills, withdrawals and releases of isolated cash keep the positions' notional.
+A first version left out isolated accounts, whose cash returns by itself, and which can borrow the margin of a second order for one fill. Making the market stale instead would have stopped its liquidations.
+Trades away from the mark can still move an earlier position's spare equity to another account. That gives no more than holding the highest leverage before the gap.

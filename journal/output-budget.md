@@ -18,6 +18,7 @@ With 137,216 positions and 21 kB, the default heap of 2 GB ran out. The batch is
 | The risk scan | Its budget, times 64 removals for each step | The slice ends once the output budget is spent |
 | A mass quote | The input: at most 128 removals | The same. Version 5 refused these beyond a budget, which let strangers block a withdrawal of quotes |
 | A change of a listen key | The input: one output for each of at most 256 sessions | The same |
+| Deleting a listen key | The input: one output for each of the key's at most 256 sessions, or 12 for each byte of a creation and a deletion | The same |
 | The loss of a gateway, a revoked key | One output for each session | The same, and a term of the bound |
 | Voiding, by a mass cancel or a timer | No output, but time for each position with orders | **The same**: see below |
 
@@ -60,3 +61,10 @@ Version 7 clears them (`stopsThatTheScanFiresSpendNoStepsOfTheNextBatch`). Versi
 - **Voiding has no bound in time.** A mass cancel of all markets, or a timer, takes two tree insertions for each side with orders, up to 4,096 sides for an account. It cannot wait for a slice, because the orders must not trade. An order id for each account would make it constant, but margin sums and reads would all have to respect it.
   The timers of 4,000 accounts with both sides of 160 markets took 0.53 to 0.63 s in one batch. That uses no heap, and each side needs a new order for the next time.
 - The asserted bound is loose: 3 million outputs for the largest batch. Empty mass quotes can reach about a third of that.
+
+## Independent test (model-labelled)
+
+A model that wrote none of this read each place that emits an output, and found no input that reaches the asserted bound. The table lacked one source, the notices of deleted listen keys. They need no new preparation, and `ListenKeyScenarioTest` now checks them against the bound.
+
+On real processes it prepared 1,200 positions, each with 32 reduce-only orders and 32 tied stops: once under rules version 6 before a raise, and once under version 7. A taker closed and reopened each, and bid for the old orders of every fourth.
+Both times every position ended at its reopened size with no order, also after all operators were killed and restarted. The slices had ended before each kill, so only the restored twins of the differential test cover a restart during them.
