@@ -468,7 +468,7 @@ On its advice, `FreePortsTest` compares all 16 reservations, and `BalanceMemoryT
 `ProvisionalDeficitScenarioTest.returnWithoutConsentKeepsTheCapForAnOpenClaim` first sets rules version 5, because that step now needs consent. A second model found it as strict. No test now attempts the return from version 6 to 4 with an open claim.
 236e20ef removed a case of `OutagePriceScenarioTest`, which [hid a regression](bugs/r6-engine5-02-refrozen-market-ends-scan-pause.md). The case is back.
 
-[Upgrades in two steps](upgrade-in-two-steps.md) changed these tests. Nobody else has read the changes.
+[Upgrades in two steps](upgrade-in-two-steps.md) changed these tests.
 
 | Test | Change |
 | --- | --- |
@@ -496,3 +496,14 @@ A model tester has since read the changes of the early release's deletion and of
 | `WatermarkSyncerTest` | As strict for a failed write, which it now injects. It used to move the file away, which the gateway no longer notices, because it keeps the file open |
 | `GatewayChoiceTest` | Stricter: a slow cluster allows one link, where it allowed 17 |
 | `OverloadTest` | No earlier assertion changed. The heavy account now has ten sessions, and the test of jitter reports no wait for the engine |
+
+Another model, which wrote none of the changes for upgrades in two steps, compared them with 2dc7f208 (model-labelled).
+
+| Test | Verdict |
+| --- | --- |
+| `SteadyTimeTest` | Weaker: every handoff ran under the current rules, which no live upgrade does. `timerKeepsItsRemainingTimeThroughAHandoffAndARaise` now hands off under rules 5 and 6, with the same errors and limit. A handoff under rules 2 to 4 can still move a timer by the clocks' difference, so the manual has a cold start raise first |
+| `ColdStartTest.keepsTheFillsThatAStaleMarginCacheAllowed` | Weaker: it read the expected account from this build, after the start that it tests. It reads it from the release again. Its new cluster replays the log, but no longer takes over |
+| The other cases of `ColdStartTest` | Stricter in the raise, the replays and a tail of the log. They claim and trade only after the raise, and no longer under the earlier rules |
+| `LiveUpgradeTest` | The same limit, with three handoffs. It had lost the check that the history of fills reports no gap, which is back |
+| `KeyCustodyUpgradeTest` | As strict about keys. Its check of `AWAITING_ARCHIVE` went with the live upgrade from the first release |
+| The simulator's upgrade scenarios, `ClockJumpTest`, `WitnessSetTest`, `FeatureFaultTest`, `UpgradeTest` | As strict: no limit or fault changed, and the scenarios add faults during the raise |

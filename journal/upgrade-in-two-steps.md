@@ -41,3 +41,17 @@ and the leader appends one `RAISE_RULES` entry. The entry changes `ClusterState`
 - The removal of a gateway read the version from the cluster's file, and now asks the operators.
 - A first guess had green compare its file with its own state. A cluster that adopts the state loads one checkpoint and replays nothing, so one created just after a raise would have stayed `DEGRADED`, in the very case that needs it. Blue now reports its version.
 - Before version 5 the engine derives steady time from the wall clocks, and the leader kept its own beside it, unused. After a backward step of 3 s the leader's was ahead, so the raise fired timers early. A new cluster never had that problem. The leader now starts its steady clock at the raise (`SteadyTimeTest.raiseAfterABackwardStepFiresNoTimerEarly`).
+
+## Independent test (model-labelled)
+
+It found no fault in the product. Unless stated, each case ran once, on real processes and four shared cores of an overloaded machine.
+
+| Case | Outcome |
+| --- | --- |
+| From 2dc7f208, back to it, and forward again with the raise (`LiveUpgradeTest`) | The longest pause was 427 ms, and 243 ms in a second run |
+| The leader killed as it logged `Raised the rules`, while a client traded | The command succeeded. The longest pause was 196 ms, and all 3,775 trades were in the account and its history |
+| That operator started on 2dc7f208, before and after its peers pruned the entry | It exits with `unknown entry kind: code=7`, or with `rulesVersion=7 is outside [1, 6]`. On this release it then catches up from the same disk |
+| An archive started on 2dc7f208 after the raise | It stores the log, indexes nothing, and raises an alarm. On this release it then has every fill |
+| `--adopt-state` after the raise, and then a restore from a backup before the raise with `--archive` | Both keep rules version 7 and the accounts |
+
+The earlier release's messages do not name the remedy, so the manual now does. An `upgrade run` interrupted during the raise was only read, not run. A restore that loses the entry was not tried.

@@ -70,12 +70,17 @@ class SteadyTimeTest {
     void timerKeepsItsRemainingTimeThroughARaiseAndAHandoff(int rulesVersion, long greenErrorMs) {
         assertTimerFiresOnTime(1, rulesVersion, simulation -> {
             RulesRaises.runRaise(simulation, RulesRaises.RaiseFault.NONE, 0);
-            var upgrade = new Upgrade(simulation, 3);
-            upgrade.green.listHosts().forEach(host -> host.setClockOffsetMs(greenErrorMs));
-            upgrade.startGreen();
-            upgrade.announce();
-            assertThat(upgrade.waitForOutcome()).isTrue();
-            upgrade.finish(/* isCommitted= */ true);
+            runHandoff(simulation, greenErrorMs);
+        });
+    }
+
+    /** The order of a live upgrade: the new cluster takes over under the earlier rules. */
+    @ParameterizedTest(name = "rulesVersion={0} greenErrorMs={1}")
+    @CsvSource({"5, 800", "5, -800", "6, 800", "6, -800"})
+    void timerKeepsItsRemainingTimeThroughAHandoffAndARaise(int rulesVersion, long greenErrorMs) {
+        assertTimerFiresOnTime(1, rulesVersion, simulation -> {
+            runHandoff(simulation, greenErrorMs);
+            RulesRaises.runRaise(simulation, RulesRaises.RaiseFault.NONE, 0);
         });
     }
 
@@ -354,6 +359,15 @@ class SteadyTimeTest {
 
     private static void assertTimerFiresOnTime(int seed, int rulesVersion, Consumer<Simulation> faults) {
         runScript(seed, rulesVersion, simulation -> checkTimerFiresOnTime(simulation, faults));
+    }
+
+    private static void runHandoff(Simulation simulation, long greenErrorMs) {
+        var upgrade = new Upgrade(simulation, 3);
+        upgrade.green.listHosts().forEach(host -> host.setClockOffsetMs(greenErrorMs));
+        upgrade.startGreen();
+        upgrade.announce();
+        assertThat(upgrade.waitForOutcome()).isTrue();
+        upgrade.finish(/* isCommitted= */ true);
     }
 
     private static void checkTimerFiresOnTime(Simulation simulation, Consumer<Simulation> faults) {

@@ -102,11 +102,12 @@ final class ColdStartTest {
                     "order place ETHUSDT buy 300 100 --key 8",
                     "order place ETHUSDT buy 200 100 --key 8");
             assertRejectedForMargin(exchange, "order place ETHUSDT buy 400 100 --key 8");
+            String expectedAccount = exchange.runReleasedCommands("account --key 8");
+            assertThat(expectedAccount).containsPattern("ETHUSDT +500.000");
             exchange.runReleasedCommands("cluster down");
 
             exchange.runCurrentCommands("cluster up", "upgrade start");
-            String expectedAccount = exchange.runCurrentCommands("account --key 8");
-            assertThat(expectedAccount).containsPattern("ETHUSDT +500.000");
+            assertThat(exchange.runReleasedCommands("account --key 8")).isEqualTo(expectedAccount);
             Waits.waitUntil(
                     "the new cluster has replayed the log",
                     TIMEOUT,
@@ -118,7 +119,7 @@ final class ColdStartTest {
                     "upgrade raise-rules",
                     "admin set-epoch-length 2");
             exchange.waitForCheckpoint();
-            assertThat(exchange.runCurrentCommands("account --key 8")).isEqualTo(expectedAccount);
+            assertThat(exchange.runReleasedCommands("account --key 8")).isEqualTo(expectedAccount);
             exchange.runCurrentCommands("replay " + backup + " --archive archive-0", "replay archive-0 --from-epoch 0");
 
             var cluster = new LocalCluster(Deployment.load(exchange.directory), true);

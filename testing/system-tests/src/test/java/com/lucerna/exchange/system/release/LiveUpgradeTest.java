@@ -5,6 +5,8 @@ import static com.lucerna.exchange.system.release.Build.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.client.history.HistoryClient;
+import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -71,6 +73,9 @@ final class LiveUpgradeTest {
             exchange.checkAccounts(exchange.release);
             exchange.checkClaimsAndTrading(exchange.release);
             exchange.checkFillsAddUpToPosition(5);
+            assertThat(exchange.callExchange(5, client -> new HistoryClient(client).readPage(HistoryQuery.FILLS))
+                            .gaps())
+                    .isEmpty();
             exchange.runCurrentCommands("replay archive-0 --from-epoch 0");
             checkReleasedGatewayIsNotServed(exchange);
         }
