@@ -1,6 +1,6 @@
 # Comparing ancestry before terms
 
-The model is in the tree. **The product does not have this design yet,** and both bugs below are open. An implementation is on the git branch `wip-sync`, and awaits an independent test.
+The model is in the tree. **The product does not have this design yet,** and both bugs below are open. Commit 35b0c585 in the history has an implementation, which awaits an independent test.
 
 **Problem.** A rollback that no recovery can notice, or that `declare-lost` accepts, forks the log. When the missing operator returned, the higher term won, and
 two fixes therefore took terms from the clock. With a clock that was behind, [the abandoned history erased later orders](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md),
