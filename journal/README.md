@@ -9,7 +9,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | --- | --- | --- |
 | [r6-audit-01-slow-transfer-with-four-clusters](bugs/r6-audit-01-slow-transfer-with-four-clusters.md) | open | A leader that is cut off from the gateways hands over too slowly |
 | [r6-clients-lead-20-stale-index-rejects-isolated-order](bugs/r6-clients-lead-20-stale-index-rejects-isolated-order.md) | open | With a stale index, an isolated order is rejected whatever the cash |
-| [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | open | An abandoned history with two declarations outranks the new one |
+| [r6-cluster2-02-earlier-declaration-outranks-new-history](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md) | fixed | An abandoned history with two declarations outranks the new one |
 | [r6-cluster4-02-short-account-replay-delays-results](bugs/r6-cluster4-02-short-account-replay-delays-results.md) | open | An `ACCOUNT` replay of under 131,072 events can delay results |
 | [r6-engine2-01-ended-claim-lowers-other-excess](bugs/r6-engine2-01-ended-claim-lowers-other-excess.md) | open | A hedger's cover from a third market pays a gap beyond the cap |
 | [r6-engine2-02-longer-window-refunds-expired-draw](bugs/r6-engine2-02-longer-window-refunds-expired-draw.md) | open | After a longer insurance window is set, an ended claim erases a paid draw |
@@ -37,7 +37,7 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-ledger-03-faucet-request-exhausts-supply](bugs/r6-ledger-03-faucet-request-exhausts-supply.md) | open | One unsigned funding took a faucet exchange's whole supply |
 | [r6-ledger-lead-05-client-cannot-reach-the-leader](bugs/r6-ledger-lead-05-client-cannot-reach-the-leader.md) | open | A client that reaches only the registry's followers is refused |
 | [r6-operator-heap-is-below-the-account-limit](bugs/r6-operator-heap-is-below-the-account-limit.md) | open | An operator's default heap is too small for the engine's limit of accounts |
-| [r6-ops2-lead-01-unnoticed-rollback](bugs/r6-ops2-lead-01-unnoticed-rollback.md) | open | After an unnoticed rollback, the missing operator erases later orders |
+| [r6-ops2-lead-01-unnoticed-rollback](bugs/r6-ops2-lead-01-unnoticed-rollback.md) | fixed | After an unnoticed rollback, the missing operator erases later orders |
 | [r6-ops3-lead-exhausted-operator-blames-archives](bugs/r6-ops3-lead-exhausted-operator-blames-archives.md) | open | A partitioned operator that is retired or has an exhausted log advises declaring the archives lost |
 | [r6-ops5-lead-state-files-lack-checksums](bugs/r6-ops5-lead-state-files-lack-checksums.md) | open | A changed digit in `history.toml`, `expired-before` or `truncated-from` is accepted |
 | [r6-record-lead-02-no-upgrade-at-distant-sites](bugs/r6-record-lead-02-no-upgrade-at-distant-sites.md) | open | Between sites that are 100 ms apart, every upgrade aborts |

@@ -1,7 +1,5 @@
 # Comparing ancestry before terms
 
-The model is in the tree. **The product does not have this design yet,** and both bugs below are open. An implementation is on the git branch `wip-sync`, and awaits an independent test.
-
 **Problem.** A rollback that no recovery can notice, or that `declare-lost` accepts, forks the log. When the missing operator returned, the higher term won, and
 two fixes therefore took terms from the clock. With a clock that was behind, [the abandoned history erased later orders](bugs/r6-cluster2-02-earlier-declaration-outranks-new-history.md),
 [also without any command](bugs/r6-ops2-lead-01-unnoticed-rollback.md), and both histories could even share a term. Restoring machine images sets disks and clocks back together.
@@ -36,6 +34,7 @@ A failover inside a branch is unchanged. A recovery costs a gateway's sync, the 
 - **Ranking logs by (confirmed branch, term, index).** A voter that has the branch but not yet its confirmation would elect a shorter log, and two leaders could confirm siblings without any rollback.
 - **Treating a branch that is not listed as absent.** A snapshot can skip branches. The model's variant without a stored list then lost entries after mere power losses, in 17 of 500 runs. With `lacksBranch` it only waits.
 - **Letting a forked operator rejoin a live leader.** An abandoned leader that was only paused looks the same, and destroying acknowledged orders should be a person's decision.
+- **Judging the leader's placement only once it can propose.** With an operator missing, a leader that reached no gateway then neither confirmed its branch nor handed over. 2,386 simulator seeds missed that, and a scripted test found it.
 - **Storing no list under a leader of 2dc7f208.** Two recoveries and a pruning during a rolling restart then looked like a fork.
 
 ## The model
@@ -67,6 +66,14 @@ The search is random, so a pass is no proof. An earlier scheduler missed 4 of th
 It omits the rejoin path, the pre-vote, empty disks, confirmation on all disks, the limit of the list and a second cluster, and its followers sync at once.
 
 It reported two violations of the design, and both were the model's errors: a second answer replaced a peer's first, and a new leader excluded a gateway before it had logged a hash. The product does neither, and must not.
+
+## Left to do before a release
+
+1. An independent attack on real processes: forks by `declare-lost` and by unnoticed rollbacks, with the steps of the manual. No test has made a fork on real processes yet.
+2. `ColdStartTest`, the audit and its planted bugs, and a rolling restart of the operators from 2dc7f208. `BranchTest` only imitates that release.
+3. A review of the [changed fault tests](fault-test-changes.md), some of which now expect a wait.
+4. All tests of the simulator and the operator on the final code, and the simulator's seeds again.
+5. The time that a recovery takes, which is not measured.
 
 ## What the design leaves
 

@@ -478,9 +478,12 @@ On its advice, `FreePortsTest` compares all 16 reservations, and `BalanceMemoryT
 | The simulator's upgrade scenarios, `ClockJumpTest`, `WitnessSetTest`, `FeatureFaultTest`, `UpgradeTest` | They raise the rules after the handoff |
 | The tests of returns with and without consent | Deleted with the feature |
 
-The deletion of the early release, and changes of timing, affected these tests. Nobody else has read the changes.
+[Branch ids](branch-ids.md) changed these tests. Nobody else has read the changes.
 
 | Test | Change |
 | --- | --- |
-| `SlowSnapshotDiskTest.noOperatorAcceptsADifferentReplayAfterAPowerLossDuringAnElection` | Stricter: it tries eight timings. One showed the open bug in 18 of 30 seeds of 2dc7f208, so unrelated changes made it pass |
+| `AbandonedHistoryTest`, `RandomizedDeclarationTest` | Raft has no wall clock, so the variants with right and wrong clocks are one, and the three expected failures pass. **Weaker in availability:** an abandoned side that had a recovery of its own must keep its log and report the fork, and the test then empties it. Beside an empty disk no leader is expected. Without such a recovery, all six kinds of return still need no repair |
+| The two tests of `RecoveryTest` that compare the terms of two histories, one an expected failure | Deleted, because terms no longer order them. `AbandonedHistoryTest` checks the entries in the same cases |
+| `TestCluster.recoverWithDeclaration` | The witness returns after the election, and no longer after the first releases, which it could not have made while it was unreachable |
+| `SlowSnapshotDiskTest.noOperatorAcceptsADifferentReplayAfterAPowerLossDuringAnElection` | Stricter: it tries eight timings. One showed the open bug in 18 of 30 seeds of 2dc7f208, and in 20 of 30 with branches, so unrelated changes made it pass |
 | `UnsyncedReleaseTest`, now `WatermarkRollbackTest` | The cases of the deleted early release are gone. The leader loses power 5 ms after the gateways, because the followers alone can commit an entry, and one case then rolled back its only copies |

@@ -1,7 +1,9 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Messages between the Raft nodes of one cluster. The link authenticates the sender. -->
+<!-- Messages between the Raft nodes of one cluster. The link authenticates the sender.
+     An ancestry is the rest of a frame: the int64 id of the confirmed branch, and those of all branches of the log in ascending order.
+     A node that tracks no branches sends none, as in version 0, whose readers ignore it. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.lucerna.exchange.consensus.codec" id="9"
-                   version="0" byteOrder="littleEndian">
+                   version="1" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint8"/>
@@ -18,6 +20,7 @@
       <validValue name="MISMATCH">1</validValue>
       <validValue name="LOG_FULL">2</validValue>
       <validValue name="PRUNED" description="The follower can compare only from resumeIndex, its base index">3</validValue>
+      <validValue name="ANCESTRY_REQUIRED" sinceVersion="1" description="The follower ignores this leader until a LeaderAncestry has its confirmed branch">4</validValue>
     </enum>
     <enum name="RecoveryStatus" encodingType="uint8">
       <validValue name="ANSWERED">0</validValue>
@@ -38,7 +41,8 @@
     <field name="isReplyRequired" id="9" type="Flag"/>
     <field name="isAtBase" id="10" type="Flag" description="The leader holds no entry at or before previousIndex"/>
   </sbe:message>
-  <!-- Between two followers it is a receipt: the sender holds the leader's entries through resumeIndex, durably or not. -->
+  <!-- Between two followers it is a receipt: the sender holds the leader's entries through resumeIndex, durably or not.
+       A node that tracks branches appends the int64 id of the latest confirmed one that it has synced. -->
   <sbe:message name="AppendReply" id="2">
     <field name="term" id="1" type="int64"/>
     <field name="incarnation" id="2" type="int64"/>
@@ -50,6 +54,13 @@
     <field name="isRecovered" id="8" type="Flag"/>
   </sbe:message>
 
+  <!-- An ancestry follows. It goes only to a follower that has asked for it, or has reported an earlier branch. -->
+  <sbe:message name="LeaderAncestry" id="12" sinceVersion="1">
+    <field name="term" id="1" type="int64"/>
+    <field name="storedBranchId" id="2" type="int64" description="The follower stores the ancestry through this confirmed branch"/>
+  </sbe:message>
+
+  <!-- An ancestry follows. -->
   <sbe:message name="VoteRequest" id="3">
     <field name="term" id="1" type="int64" description="In a pre-vote, the term that the sender would adopt"/>
     <field name="lastTerm" id="2" type="int64"/>
@@ -89,6 +100,7 @@
     <field name="term" id="1" type="int64" description="The term to adopt, or 0 to ask only whether a leader exists"/>
     <field name="nonce" id="2" type="int64"/>
   </sbe:message>
+  <!-- An ancestry follows. -->
   <sbe:message name="RecoveryReply" id="9">
     <field name="term" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>

@@ -75,7 +75,7 @@ final class Election {
 
     int poll() {
         long nowNs = state.getNowNs();
-        if (!state.log.isTermAndVoteDurable()) {
+        if (!state.log.isStateDurable()) {
             // A slow sync of the vote must not use up the election that it is part of.
             deadlineNs = Math.max(deadlineNs, nowNs + state.heartbeatIntervalNs);
             return 0;
@@ -83,7 +83,7 @@ final class Election {
         if (tryBecomeLeader()) {
             return 1;
         }
-        if (nowNs >= deadlineNs && canCampaign() && !state.isAbstaining()) {
+        if (nowNs >= deadlineNs && !state.isAbstaining() && canCampaign()) {
             startPreVote();
             return 1;
         }
@@ -95,7 +95,7 @@ final class Election {
     }
 
     private boolean canCampaign() {
-        return isElectable && recovery.canVoteFor(state.getLastPosition());
+        return isElectable && recovery.canVoteFor(state.summarizeLog());
     }
 
     private void startPreVote() {
@@ -112,7 +112,7 @@ final class Election {
     /** Raises the term and asks for votes, after a successful pre-vote or as the leader's chosen successor. */
     void startElection() {
         if (canCampaign()) {
-            state.enterTerm(state.getTerm() + 1, state.config.nodeId(), RaftRole.CANDIDATE);
+            state.enterTerm(state.branches.chooseElectionTerm(random), state.config.nodeId(), RaftRole.CANDIDATE);
             candidateTerm = state.getTerm();
             voteMask = selfMask;
             recordVote();
@@ -149,8 +149,9 @@ final class Election {
         resendNs = state.getNowNs() + state.heartbeatIntervalNs;
     }
 
-    void onPreVoteRequest(int candidateId, long term, LogPosition candidateLast) {
-        recovery.recordPreVoteRequest(candidateId, candidateLast);
+    void onPreVoteRequest(int candidateId, long term, LogSummary candidate) {
+        LogPosition candidateLast = candidate.last();
+        recovery.recordPreVoteRequest(candidateId, candidate);
         if (state.isLeaderBlocked()) {
             // The candidate is up and lacks the leader, so it may complete a majority. This node has the longer log.
             state.recordBlockedLeader();
@@ -165,7 +166,7 @@ final class Election {
                 && state.getRole() == RaftRole.PRE_CANDIDATE
                 && candidateLast.equals(ownLast)
                 && state.config.nodeId() < candidateId;
-        boolean isGranted = isEligible && !isTieWon && isLogAcceptable(candidateLast);
+        boolean isGranted = isEligible && !isTieWon && recovery.canVoteFor(candidate);
         if (isGranted && isFirstAttempt) {
             isFirstAttempt = false;
             supportCandidate(candidateId, state.detector.getBaseTimeoutNs() / 5);
@@ -190,11 +191,12 @@ final class Election {
         }
     }
 
-    void onVoteRequest(int candidateId, long term, LogPosition candidateLast) {
+    void onVoteRequest(int candidateId, long term, LogSummary candidate) {
         boolean isVoteAvailable = state.getVotedFor() == RaftNode.NO_NODE || state.getVotedFor() == candidateId;
-        boolean isGranted = term == state.getTerm() && isVoteAvailable && isLogAcceptable(candidateLast);
+        boolean isGranted = term == state.getTerm() && isVoteAvailable && recovery.canVoteFor(candidate);
         if (isGranted) {
             state.useVote(candidateId);
+            state.branches.tryAcceptLeader(candidate.ancestry());
             recordVote();
             isFirstAttempt = false;
             deadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
@@ -220,17 +222,13 @@ final class Election {
         }
     }
 
-    private boolean isLogAcceptable(LogPosition candidateLast) {
-        return recovery.canVoteFor(candidateLast) && candidateLast.isAtLeast(state.getLastPosition());
-    }
-
     /** Such a candidate leads as soon as its own vote is synced, and could give no other vote before that. */
     private boolean hasMajorityOfVotes() {
         return candidateTerm != 0 && candidateTerm == state.getTerm() && state.isMajority(voteMask);
     }
 
     private boolean tryBecomeLeader() {
-        if (!hasMajorityOfVotes() || !state.log.isTermAndVoteDurable()) {
+        if (!hasMajorityOfVotes() || !state.log.isStateDurable()) {
             return false;
         }
         candidateTerm = 0;

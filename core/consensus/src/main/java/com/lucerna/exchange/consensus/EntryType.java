@@ -4,7 +4,7 @@ package com.lucerna.exchange.consensus;
 public enum EntryType {
     /** A payload given to {@link RaftNode#propose}. */
     APPLICATION,
-    /** The first entry of a leader's term; its payload is empty. */
+    /** The first entry of a leader's term, and the first after the confirmation of its branch; its payload is empty. */
     TERM_START,
     /** Admits one incarnation of a recovering node as a voter. */
     REJOIN,

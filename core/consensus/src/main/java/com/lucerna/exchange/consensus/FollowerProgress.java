@@ -20,10 +20,13 @@ final class FollowerProgress {
     /** The highest index that the present incarnation has reported as matching and durable. */
     long matchIndex;
 
+    /** The latest confirmed branch that the present incarnation has synced. It counts toward a commit only with the leader's. */
+    long storedBranchId;
+
     long incarnation;
     boolean isVoter;
 
-    /** False if its snapshot lies beyond the leader's log. Check-quorum does not count such a follower. */
+    /** False if its snapshot lies beyond the leader's log, or it has not accepted the leader's ancestry. Check-quorum does not count such a follower. */
     boolean canFollow;
 
     /** The index of the present incarnation's REJOIN entry, or 0. */
@@ -36,6 +39,7 @@ final class FollowerProgress {
     boolean isElectable = true;
 
     long nextGrantNs;
+    long nextAncestryNs;
     long lastReplyNs;
     long nextHeartbeatNs;
     long nextControlHeartbeatNs;
@@ -53,6 +57,7 @@ final class FollowerProgress {
         incarnation = UNKNOWN_INCARNATION;
         isVoter = false;
         matchIndex = 0;
+        storedBranchId = 0;
         rejoinIndex = 0;
     }
 

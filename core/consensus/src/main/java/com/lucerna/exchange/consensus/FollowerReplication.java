@@ -23,6 +23,7 @@ final class FollowerReplication {
     private long matchIndex;
 
     private long acknowledgedIndex;
+    private long acknowledgedBranchId;
     private long leaderDurableIndex;
     private boolean isReplyRequired;
     private long requiredSnapshotIndex;
@@ -61,6 +62,23 @@ final class FollowerReplication {
             acknowledgedIndex = 0;
             leaderDurableIndex = 0;
             receipts.startTerm();
+        }
+    }
+
+    /** Stores the accepted leader's confirmation once this log has the branch on disk, so that the list describes this log. */
+    void confirmBranch(long branchId, Ancestry leaderAncestry) {
+        followTerm();
+        long index = getDurableMatchIndex();
+        if (index >= log.getBaseIndex() && state.branches.getBranchIdAt(index) >= branchId) {
+            state.branches.confirmBranch(branchId, leaderAncestry);
+        }
+    }
+
+    /** A leader of an earlier release confirms nothing, and releases what it commits. Pruning would drop its branches from the ancestry. */
+    void confirmCommittedBranch() {
+        long branchId = state.branches.getBranchIdAt(Math.min(state.getCommitIndex(), log.getDurableIndex()));
+        if (state.branches.isTracking() && branchId > state.branches.getStoredId()) {
+            state.branches.confirmBranch(branchId, state.branches.getAncestry());
         }
     }
 
@@ -161,7 +179,9 @@ final class FollowerReplication {
         }
         commitWithLeaderDisk();
         receipts.sendReceiptsIfDue(matchIndex);
-        if (!isReplyRequired && getDurableMatchIndex() <= acknowledgedIndex) {
+        if (!isReplyRequired
+                && getDurableMatchIndex() <= acknowledgedIndex
+                && state.branches.getDurableId() == acknowledgedBranchId) {
             return 0;
         }
         sendReply(AppendStatus.ACCEPTED);
@@ -177,7 +197,7 @@ final class FollowerReplication {
         if (index > state.getCommitIndex()
                 && state.config.getMajority() == 2
                 && state.isRecovered()
-                && log.isTermAndVoteDurable()
+                && log.isStateDurable()
                 && log.getTerm(index) == term) {
             state.advanceCommitIndex(index);
         }
@@ -190,6 +210,7 @@ final class FollowerReplication {
     private void sendReply(AppendStatus status) {
         isReplyRequired = false;
         acknowledgedIndex = getDurableMatchIndex();
+        acknowledgedBranchId = state.branches.getDurableId();
         outbox.sendAppendReply(state.getLeaderId(), streamId, status, acknowledgedIndex, matchIndex, 0);
     }
 

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.lucerna.exchange.consensus.codec.AppendReplyDecoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,6 +28,12 @@ final class LeaderReplication {
     private final SyncProgress ownSync = new SyncProgress();
 
     private long termStartIndex = Long.MAX_VALUE;
+
+    /** The first entry of this term that follows the confirmation of its branch. Its commit shows that a majority has stored that. */
+    private long confirmedStartIndex = Long.MAX_VALUE;
+
+    private boolean isTermWitnessed;
+    private long nextWitnessNoticeNs;
     private int stalledMask;
     private long newBytes;
     private boolean isLogFull;
@@ -44,6 +51,9 @@ final class LeaderReplication {
 
     void startTerm() {
         termStartIndex = Long.MAX_VALUE;
+        confirmedStartIndex = Long.MAX_VALUE;
+        isTermWitnessed = false;
+        nextWitnessNoticeNs = state.getNowNs();
         stalledMask = 0;
         ownSync.restartTimer(state);
         for (FollowerProgress follower : followers) {
@@ -53,6 +63,7 @@ final class LeaderReplication {
             // Most followers match, so the first entry goes out without a round trip of probing.
             follower.isProbing = false;
             follower.deferredIndex = 0;
+            follower.nextAncestryNs = state.getNowNs();
             follower.lastReplyNs = state.getNowNs();
             follower.nextHeartbeatNs = state.getNowNs();
         }
@@ -69,7 +80,12 @@ final class LeaderReplication {
     }
 
     long getTermStartIndex() {
-        return termStartIndex;
+        return confirmedStartIndex;
+    }
+
+    /** Reports that a witness has synced a committed entry of this term. */
+    void recordWitnessedTerm() {
+        isTermWitnessed = true;
     }
 
     /** Returns whether the last attempt to append failed. */
@@ -87,13 +103,15 @@ final class LeaderReplication {
     }
 
     int poll() {
-        appendControlEntries();
         advanceCommitIndex();
+        confirmBranchIfSafe();
+        appendControlEntries();
         updateStalledMask();
         int activeVoterMask = getSyncingVoterMask();
         state.recordLeaderContact(state.config.nodeId(), activeVoterMask);
         int workCount = 0;
         for (FollowerProgress follower : followers) {
+            sendConfirmationIfDue(follower);
             workCount += sender.sendRequests(follower, newBytes, activeVoterMask);
             grantRejoin(follower);
             sendControlHeartbeat(follower, activeVoterMask);
@@ -129,11 +147,13 @@ final class LeaderReplication {
     }
 
     private void appendControlEntries() {
-        if (termStartIndex == Long.MAX_VALUE) {
+        boolean isConfirmed = state.branches.isTermConfirmed();
+        if (termStartIndex == Long.MAX_VALUE || (isConfirmed && confirmedStartIndex == Long.MAX_VALUE)) {
             if (append(EntryType.TERM_START, rejoinPayload, 0, 0) == RaftNode.NOT_APPENDED) {
                 return;
             }
-            termStartIndex = log.getLastIndex();
+            termStartIndex = Math.min(termStartIndex, log.getLastIndex());
+            confirmedStartIndex = isConfirmed ? log.getLastIndex() : Long.MAX_VALUE;
         }
         for (FollowerProgress follower : followers) {
             if (follower.needsRejoinEntry()) {
@@ -144,8 +164,49 @@ final class LeaderReplication {
         }
     }
 
+    /**
+     * A single rollback can lose a committed entry that no witness knows and some disk lacks. The confirmation of such a branch would
+     * leave a fork, although nothing was released.
+     */
+    private void confirmBranchIfSafe() {
+        if (state.branches.isTermConfirmed() || state.getCommitIndex() < termStartIndex) {
+            return;
+        }
+        if (isTermWitnessed
+                || (log.getDurableIndex() >= termStartIndex
+                        && Arrays.stream(followers).allMatch(follower -> follower.matchIndex >= termStartIndex))) {
+            state.branches.confirmBranch(Branches.getBranchId(state.getTerm()), state.branches.getAncestry());
+            Arrays.stream(followers).forEach(follower -> follower.nextAncestryNs = state.getNowNs());
+        } else if (state.getNowNs() >= nextWitnessNoticeNs) {
+            nextWitnessNoticeNs = state.getNowNs() + state.heartbeatIntervalNs;
+            state.listener.onWitnessRequired(state.getTerm(), termStartIndex);
+        }
+    }
+
+    private boolean hasStoredBranch(FollowerProgress follower) {
+        return follower.storedBranchId >= state.branches.getStoredId();
+    }
+
+    private void sendConfirmationIfDue(FollowerProgress follower) {
+        if (!hasStoredBranch(follower)
+                && follower.matchIndex >= Math.max(1, log.getBaseIndex())
+                && state.branches.getBranchIdAt(follower.matchIndex) >= state.branches.getStoredId()) {
+            trySendAncestry(follower);
+        }
+    }
+
+    private boolean trySendAncestry(FollowerProgress follower) {
+        if (state.getNowNs() < follower.nextAncestryNs) {
+            return false;
+        }
+        follower.nextAncestryNs = state.getNowNs() + state.heartbeatIntervalNs;
+        outbox.sendLeaderAncestry(follower.nodeId);
+        return true;
+    }
+
     private void grantRejoin(FollowerProgress follower) {
         if (!follower.isVoter
+                && hasStoredBranch(follower)
                 && follower.rejoinIndex != 0
                 && Math.min(state.getCommitIndex(), follower.matchIndex) >= follower.rejoinIndex
                 && state.getNowNs() >= follower.nextGrantNs) {
@@ -218,9 +279,9 @@ final class LeaderReplication {
         if (index <= state.getCommitIndex() || index < termStartIndex) {
             return;
         }
-        int copyCount = durableIndex >= index ? 1 : 0;
+        int copyCount = durableIndex >= index && state.branches.getDurableId() == state.branches.getStoredId() ? 1 : 0;
         for (FollowerProgress follower : followers) {
-            copyCount += follower.isVoter && follower.matchIndex >= index ? 1 : 0;
+            copyCount += follower.isVoter && hasStoredBranch(follower) && follower.matchIndex >= index ? 1 : 0;
         }
         if (copyCount >= state.config.getMajority()) {
             state.advanceCommitIndex(index);
@@ -235,7 +296,7 @@ final class LeaderReplication {
     }
 
     /** Handles a reply of the current term. */
-    void onAppendReply(int nodeId, AppendReplyDecoder reply) {
+    void onAppendReply(int nodeId, AppendReplyDecoder reply, long storedBranchId) {
         FollowerProgress follower = getFollower(nodeId);
         AppendStatus status = MessageFields.decodeAppendStatus(reply.statusRaw());
         if (reply.streamId() != follower.streamId) {
@@ -248,7 +309,17 @@ final class LeaderReplication {
             restartStream(nodeId);
             return;
         }
+        if (status == AppendStatus.ANCESTRY_REQUIRED) {
+            follower.canFollow = false;
+            if (trySendAncestry(follower)) {
+                // The follower has dropped the entries that were in flight.
+                follower.startProbing(Math.min(follower.nextIndex, termStartIndex));
+                follower.nextHeartbeatNs = state.getNowNs();
+            }
+            return;
+        }
         follower.incarnation = reply.incarnation();
+        follower.storedBranchId = Math.max(follower.storedBranchId, storedBranchId);
         follower.isVoter |= MessageFields.decodeFlag(reply.isRecoveredRaw());
         follower.canFollow = status != AppendStatus.PRUNED;
         if (follower.canFollow) {

@@ -16,6 +16,7 @@ final class NodeState {
     final RaftConfig config;
     final RaftLog log;
     final RaftListener listener;
+    final Branches branches;
     final long incarnation;
     final FailureDetector detector;
     final long heartbeatIntervalNs;
@@ -57,6 +58,7 @@ final class NodeState {
         this.config = config;
         this.log = log;
         this.listener = listener;
+        branches = new Branches(this, log, listener.tracksBranches());
         this.clock = clock;
         this.incarnation = incarnation;
         detector = new FailureDetector(config.electionTimeout().toNanos(), nowNs);
@@ -126,6 +128,10 @@ final class NodeState {
 
     LogPosition getLastPosition() {
         return new LogPosition(log.getTerm(log.getLastIndex()), log.getLastIndex());
+    }
+
+    LogSummary summarizeLog() {
+        return new LogSummary(getLastPosition(), branches.getAncestry());
     }
 
     /** Returns the highest index up to {@code limitIndex} whose term is at most {@code maxTerm}, or the base index. */

@@ -5,6 +5,7 @@ import com.lucerna.exchange.consensus.codec.AppendStatus;
 import com.lucerna.exchange.consensus.codec.Flag;
 import com.lucerna.exchange.consensus.codec.HeartbeatEncoder;
 import com.lucerna.exchange.consensus.codec.HeartbeatReplyEncoder;
+import com.lucerna.exchange.consensus.codec.LeaderAncestryEncoder;
 import com.lucerna.exchange.consensus.codec.MessageHeaderEncoder;
 import com.lucerna.exchange.consensus.codec.PreVoteReplyEncoder;
 import com.lucerna.exchange.consensus.codec.RecoveryReplyEncoder;
@@ -14,6 +15,7 @@ import com.lucerna.exchange.consensus.codec.RejoinGrantEncoder;
 import com.lucerna.exchange.consensus.codec.StepDownEncoder;
 import com.lucerna.exchange.consensus.codec.VoteReplyEncoder;
 import com.lucerna.exchange.consensus.codec.VoteRequestEncoder;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,13 +23,13 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** Encodes the fixed-size messages, and holds them back until the term and vote that they promise are durable. */
+/** Encodes all messages but append requests, and holds them back until the state that they promise is durable. */
 final class Outbox {
     private record Slot(int peerId, int templateId) {}
 
     private final NodeState state;
     private final RaftTransport transport;
-    private final byte[] bytes = new byte[64];
+    private final byte[] bytes = new byte[64 + Ancestry.MAX_ENCODED_BYTES];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final AppendReplyEncoder appendReply = new AppendReplyEncoder();
@@ -46,7 +48,7 @@ final class Outbox {
 
     /** Sends the held messages once the term and vote are durable, and returns their count. */
     int poll() {
-        if (heldMessages.isEmpty() || !state.log.isTermAndVoteDurable()) {
+        if (heldMessages.isEmpty() || !state.log.isStateDurable()) {
             return 0;
         }
         int messageCount = heldMessages.size();
@@ -58,18 +60,22 @@ final class Outbox {
 
     void sendAppendReply(
             int peerId, int streamId, AppendStatus status, long durableMatchIndex, long resumeIndex, long resumeTerm) {
-        send(
-                peerId,
-                appendReply
-                        .wrapAndApplyHeader(buffer, 0, header)
-                        .term(state.getTerm())
-                        .incarnation(state.incarnation)
-                        .durableMatchIndex(durableMatchIndex)
-                        .resumeIndex(resumeIndex)
-                        .resumeTerm(resumeTerm)
-                        .streamId(streamId)
-                        .status(status)
-                        .isRecovered(toFlag(state.isRecovered())));
+        appendReply
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.getTerm())
+                .incarnation(state.incarnation)
+                .durableMatchIndex(durableMatchIndex)
+                .resumeIndex(resumeIndex)
+                .resumeTerm(resumeTerm)
+                .streamId(streamId)
+                .status(status)
+                .isRecovered(toFlag(state.isRecovered()));
+        int length = appendReply.limit();
+        if (state.branches.isTracking()) {
+            buffer.putLong(length, state.branches.getDurableId(), ByteOrder.LITTLE_ENDIAN);
+            length += Long.BYTES;
+        }
+        send(peerId, AppendReplyEncoder.TEMPLATE_ID, length);
     }
 
     /** Is not held back: the candidate syncs in parallel with the voters, and waits before it counts its own vote. */
@@ -81,7 +87,7 @@ final class Outbox {
                 .lastTerm(last.term())
                 .lastIndex(last.index())
                 .isPreVote(toFlag(isPreVote));
-        transmit(peerId, request.sbeTemplateId(), buffer, request.limit());
+        transmit(peerId, request.sbeTemplateId(), buffer, appendAncestry(request.limit()));
     }
 
     void sendVoteReply(int peerId, boolean isGranted) {
@@ -149,25 +155,40 @@ final class Outbox {
 
     void sendRecoveryReply(int peerId, long nonce, RecoveryStatus status, boolean isIntact) {
         LogPosition last = state.getLastPosition();
-        send(
-                peerId,
-                new RecoveryReplyEncoder()
-                        .wrapAndApplyHeader(buffer, 0, header)
-                        .term(state.getTerm())
-                        .nonce(nonce)
-                        .lastTerm(last.term())
-                        .lastIndex(last.index())
-                        .status(status)
-                        .isIntact(toFlag(isIntact)));
+        var reply = new RecoveryReplyEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.getTerm())
+                .nonce(nonce)
+                .lastTerm(last.term())
+                .lastIndex(last.index())
+                .status(status)
+                .isIntact(toFlag(isIntact));
+        send(peerId, RecoveryReplyEncoder.TEMPLATE_ID, appendAncestry(reply.limit()));
+    }
+
+    /** Is not held back, because the followers can store a confirmation while the leader's disk is stalled. */
+    void sendLeaderAncestry(int peerId) {
+        var message = new LeaderAncestryEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.getTerm())
+                .storedBranchId(state.branches.getStoredId());
+        transmit(peerId, LeaderAncestryEncoder.TEMPLATE_ID, buffer, appendAncestry(message.limit()));
+    }
+
+    private int appendAncestry(int offset) {
+        return state.branches.getAncestry().encode(buffer, offset);
     }
 
     private void send(int peerId, MessageEncoderFlyweight message) {
-        int length = MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength();
-        if (state.log.isTermAndVoteDurable()) {
+        send(peerId, message.sbeTemplateId(), MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength());
+    }
+
+    private void send(int peerId, int templateId, int length) {
+        if (state.log.isStateDurable()) {
             poll();
-            transmit(peerId, message.sbeTemplateId(), buffer, length);
+            transmit(peerId, templateId, buffer, length);
         } else {
-            heldMessages.put(new Slot(peerId, message.sbeTemplateId()), Arrays.copyOf(bytes, length));
+            heldMessages.put(new Slot(peerId, templateId), Arrays.copyOf(bytes, length));
         }
     }
 

@@ -5,6 +5,7 @@ import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
 import com.lucerna.exchange.consensus.codec.HeartbeatDecoder;
 import com.lucerna.exchange.consensus.codec.HeartbeatReplyDecoder;
+import com.lucerna.exchange.consensus.codec.LeaderAncestryDecoder;
 import com.lucerna.exchange.consensus.codec.MessageHeaderDecoder;
 import com.lucerna.exchange.consensus.codec.PreVoteReplyDecoder;
 import com.lucerna.exchange.consensus.codec.RecoveryReplyDecoder;
@@ -14,17 +15,22 @@ import com.lucerna.exchange.consensus.codec.RejoinGrantDecoder;
 import com.lucerna.exchange.consensus.codec.StepDownDecoder;
 import com.lucerna.exchange.consensus.codec.VoteReplyDecoder;
 import com.lucerna.exchange.consensus.codec.VoteRequestDecoder;
+import java.nio.ByteOrder;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** Decodes messages and dispatches them and the calls of {@link RaftNode} to election, replication and recovery. */
 public final class RaftCore implements RaftNode {
+    /** The first schema version whose leader can show its ancestry. */
+    private static final int ANCESTRY_VERSION = 1;
+
     private final NodeState state;
     private final Outbox outbox;
+    private final ForkDetector forks;
     private final Recovery recovery;
     private final Election election;
     private final FollowerReplication follower;
@@ -42,11 +48,11 @@ public final class RaftCore implements RaftNode {
             RaftTransport transport,
             RaftListener listener,
             NanoClock nanoClock,
-            EpochClock epochClock,
             RandomGenerator random) {
         state = new NodeState(config, log, listener, nanoClock, random.nextLong(1, Long.MAX_VALUE));
         outbox = new Outbox(state, transport);
-        recovery = new Recovery(state, outbox, epochClock, random);
+        forks = new ForkDetector(state);
+        recovery = new Recovery(state, outbox, forks, random);
         follower = new FollowerReplication(state, outbox);
         leader = new LeaderReplication(state, outbox, transport);
         monitor = new LeadershipMonitor(state, outbox, leader);
@@ -72,12 +78,13 @@ public final class RaftCore implements RaftNode {
                     return;
                 }
                 if (state.isLeader()) {
-                    leader.onAppendReply(peerId, appendReply);
+                    leader.onAppendReply(peerId, appendReply, decodeStoredBranchId(offset + length));
                 } else {
                     follower.onReceipt(peerId, appendReply);
                 }
             }
-            case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest(peerId, wrap(new VoteRequestDecoder(), length));
+            case VoteRequestDecoder.TEMPLATE_ID ->
+                onVoteRequest(peerId, wrap(new VoteRequestDecoder(), length), offset + length);
             case VoteReplyDecoder.TEMPLATE_ID -> {
                 var reply = wrap(new VoteReplyDecoder(), length);
                 if (isCurrentTerm(reply.term()) && MessageFields.decodeFlag(reply.isGrantedRaw())) {
@@ -102,7 +109,10 @@ public final class RaftCore implements RaftNode {
                 var request = wrap(new RecoveryRequestDecoder(), length);
                 recovery.onRequest(peerId, request.term(), request.nonce());
             }
-            case RecoveryReplyDecoder.TEMPLATE_ID -> onRecoveryReply(peerId, wrap(new RecoveryReplyDecoder(), length));
+            case RecoveryReplyDecoder.TEMPLATE_ID ->
+                onRecoveryReply(peerId, wrap(new RecoveryReplyDecoder(), length), offset + length);
+            case LeaderAncestryDecoder.TEMPLATE_ID ->
+                onLeaderAncestry(peerId, wrap(new LeaderAncestryDecoder(), length), offset + length);
             default -> throw new MalformedMessageException("unknown Raft message: templateId=" + header.templateId());
         }
     }
@@ -135,9 +145,31 @@ public final class RaftCore implements RaftNode {
             outbox.sendAppendReply(peerId, 0, AppendStatus.MISMATCH, 0, 0, 0);
             return;
         }
+        if (!state.branches.isLeaderAccepted() && header.version() >= ANCESTRY_VERSION) {
+            outbox.sendAppendReply(peerId, request.streamId(), AppendStatus.ANCESTRY_REQUIRED, 0, 0, 0);
+            return;
+        }
         state.recordLeaderContact(peerId, request.activeVoterMask());
         election.onLeaderContact();
         follower.onAppendRequest(request, request.buffer(), request.limit(), endOffset);
+        if (header.version() < ANCESTRY_VERSION) {
+            follower.confirmCommittedBranch();
+        }
+    }
+
+    /** A follower that tracks no branches sends no id, and counts as having stored each. */
+    private long decodeStoredBranchId(int endOffset) {
+        return endOffset - appendReply.limit() < Long.BYTES
+                ? Long.MAX_VALUE
+                : appendReply.buffer().getLong(appendReply.limit(), ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private void onLeaderAncestry(int peerId, LeaderAncestryDecoder message, int endOffset) {
+        Ancestry ancestry = Ancestry.decode(message.buffer(), message.limit(), endOffset);
+        forks.recordAncestry(peerId, ancestry);
+        if (isCurrentTerm(message.term()) && state.branches.tryAcceptLeader(ancestry)) {
+            follower.confirmBranch(message.storedBranchId(), ancestry);
+        }
     }
 
     private void onHeartbeat(int peerId, HeartbeatDecoder heartbeat) {
@@ -148,10 +180,12 @@ public final class RaftCore implements RaftNode {
         }
     }
 
-    private void onVoteRequest(int peerId, VoteRequestDecoder request) {
+    private void onVoteRequest(int peerId, VoteRequestDecoder request, int endOffset) {
         var candidateLast = new LogPosition(request.lastTerm(), request.lastIndex());
+        var candidate = new LogSummary(candidateLast, Ancestry.decode(request.buffer(), request.limit(), endOffset));
+        forks.recordAncestry(peerId, candidate.ancestry());
         if (MessageFields.decodeFlag(request.isPreVoteRaw())) {
-            election.onPreVoteRequest(peerId, request.term(), candidateLast);
+            election.onPreVoteRequest(peerId, request.term(), candidate);
         } else {
             // A request of the current term is a late one from the loser of its election.
             boolean isSuccessor = request.term() > state.getTerm()
@@ -159,7 +193,7 @@ public final class RaftCore implements RaftNode {
                     && !state.isLeader()
                     && state.getLeaderId() != peerId;
             state.observeTerm(request.term());
-            election.onVoteRequest(peerId, request.term(), candidateLast);
+            election.onVoteRequest(peerId, request.term(), candidate);
             if (isSuccessor) {
                 election.replaceSuccessorIfBehind(candidateLast);
             }
@@ -185,14 +219,16 @@ public final class RaftCore implements RaftNode {
         }
     }
 
-    private void onRecoveryReply(int peerId, RecoveryReplyDecoder reply) {
+    private void onRecoveryReply(int peerId, RecoveryReplyDecoder reply, int endOffset) {
         recovery.onReply(
                 peerId,
                 reply.term(),
                 reply.nonce(),
                 MessageFields.decodeRecoveryStatus(reply.statusRaw()) != RecoveryStatus.ANSWERED,
                 MessageFields.decodeFlag(reply.isIntactRaw()),
-                new LogPosition(reply.lastTerm(), reply.lastIndex()));
+                new LogSummary(
+                        new LogPosition(reply.lastTerm(), reply.lastIndex()),
+                        Ancestry.decode(reply.buffer(), reply.limit(), endOffset)));
     }
 
     @Override
@@ -344,7 +380,11 @@ public final class RaftCore implements RaftNode {
     @Override
     public void onWitnessReport(
             int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex, boolean hasRecord) {
-        state.observeTerm(adoptedTerm);
+        // A witness follows no leader of a lower term than its watermark's, which an abandoned history can have left.
+        state.observeTerm(Math.max(adoptedTerm, watermarkTerm));
+        if (state.isLeader() && watermarkTerm == state.getTerm()) {
+            leader.recordWitnessedTerm();
+        }
         recovery.onWitnessReport(witnessId, adoptedTerm, new LogPosition(watermarkTerm, watermarkIndex), hasRecord);
     }
 
@@ -360,7 +400,12 @@ public final class RaftCore implements RaftNode {
 
     @Override
     public boolean isBehindWitnesses() {
-        return !state.getLastPosition().isAtLeast(state.getWitnessedPosition());
+        return recovery.isBehindWitnesses();
+    }
+
+    @Override
+    public Optional<Fork> findFork() {
+        return forks.findFork();
     }
 
     @Override

@@ -7,6 +7,22 @@ public interface RaftListener {
     /** Reports a change of role, term or known leader ({@link RaftNode#NO_NODE} if none is known). */
     default void onRoleChange(RaftRole role, long term, int leaderId) {}
 
+    /** Returns whether this node compares ancestry before terms. It is called once, and all nodes of a cluster must give the same answer. */
+    default boolean tracksBranches() {
+        return true;
+    }
+
+    /** Returns the term of a recovery query, whose first round found {@code highestTerm}. */
+    default long chooseQueryTerm(long highestTerm, boolean isPeerMissing) {
+        return Math.addExact(highestTerm, RaftNode.QUERY_TERM_STEP);
+    }
+
+    /**
+     * Asks every connected witness to sync this committed entry, and to report its watermark to {@link RaftNode#onWitnessReport}. Repeated
+     * until the leader has confirmed the entry's branch.
+     */
+    default void onWitnessRequired(long term, long index) {}
+
     /**
      * Asks every connected witness (gateway shard) to adopt {@code term}, drop unreleased outputs verified in lower
      * terms and report its watermark to {@link RaftNode#onWitnessReport}. Repeated until recovery ends.

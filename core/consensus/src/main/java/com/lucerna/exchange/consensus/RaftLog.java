@@ -1,5 +1,6 @@
 package com.lucerna.exchange.consensus;
 
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
@@ -10,6 +11,9 @@ import org.agrona.DirectBuffer;
 public interface RaftLog {
     /** The largest payload of one entry. */
     int MAX_PAYLOAD_BYTES = 1 << 20;
+
+    /** The longest list of confirmed branches. It shares one disk sector with the term and the vote. */
+    int MAX_BRANCH_COUNT = 56;
 
     /**
      * Returns what was found at start. {@code EMPTY} and {@code DAMAGED} are persistent: every later start reports
@@ -68,6 +72,12 @@ public interface RaftLog {
     /** Starts an atomic write of both values. It may be called again before the write completes. */
     void saveTermAndVote(long term, int votedFor);
 
-    /** Returns whether the values of the last {@link #saveTermAndVote} survive a power loss. */
-    boolean isTermAndVoteDurable();
+    /** Returns the ids of the confirmed branches last saved, durable or not, in ascending order. Pruning and resets keep them. */
+    List<Long> getConfirmedBranches();
+
+    /** As {@link #saveTermAndVote}, for at most {@link #MAX_BRANCH_COUNT} ids. */
+    void saveConfirmedBranches(List<Long> branchIds);
+
+    /** Returns whether the term, the vote and the confirmed branches last saved survive a power loss. */
+    boolean isStateDurable();
 }

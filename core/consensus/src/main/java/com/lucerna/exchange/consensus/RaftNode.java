@@ -1,11 +1,12 @@
 package com.lucerna.exchange.consensus;
 
+import java.util.Optional;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /**
  * One Raft node without I/O or threads, created by {@code new RaftCore(config, log, transport, listener, nanoClock,
- * epochClock, random)}. If the application starts from a snapshot, it calls {@link #onSnapshotInstalled} first.
+ * random)}. If the application starts from a snapshot, it calls {@link #onSnapshotInstalled} first.
  *
  * <p>A duty cycle is: deliver messages, {@link #propose}, {@link #poll}, flush the links, then read the entries up to
  * {@link #getCommitIndex} with a {@link LogReader} of the log. The application reads and prunes the log directly and
@@ -17,9 +18,9 @@ public interface RaftNode {
 
     /**
      * The distance of a recovery query's term from the highest one that its first round found. Every earlier query's term is known
-     * to all peers or to all witnesses, and each later election adds 1, so this exceeds any term with a forgotten vote.
+     * to all peers or to all witnesses, and a later election adds 1, or up to 2^32 if it begins a branch, so this exceeds any term with a forgotten vote.
      */
-    long QUERY_TERM_STEP = 1 << 24;
+    long QUERY_TERM_STEP = 1L << 40;
 
     /** Returned by {@link #propose} if the entry was not appended. */
     long NOT_APPENDED = -1;
@@ -55,7 +56,7 @@ public interface RaftNode {
     /** As {@link #propose}, for an {@link EntryType#ANNOTATION}, which a transfer of leadership refuses only once the successor campaigns. */
     long appendAnnotation(DirectBuffer payload);
 
-    /** Returns whether this node leads, has appended its term's first entry and is not transferring leadership. */
+    /** Returns whether this node leads, has a {@link #getTermStartIndex} and is not transferring leadership. */
     boolean canPropose();
 
     /** Returns the index of the last entry in this node's log, durable or not. */
@@ -90,7 +91,10 @@ public interface RaftNode {
     /** Takes the longest round trip to a peer, without queueing delays. */
     void setRoundTripNs(long roundTripNs);
 
-    /** Returns the index of the leader's TERM_START entry, or {@code Long.MAX_VALUE} if this node has appended none. */
+    /**
+     * Returns the index of the leader's TERM_START entry, or {@code Long.MAX_VALUE} if this node has appended none. In a new branch it is that
+     * of a second one, which follows the confirmation. The application must release nothing in this term before it is committed.
+     */
     long getTermStartIndex();
 
     /** On the leader, returns the highest index known to be durable on {@code peerId}; otherwise 0. */
@@ -134,6 +138,9 @@ public interface RaftNode {
 
     /** Returns whether a witness has reported an entry that this node's log lacks. */
     boolean isBehindWitnesses();
+
+    /** Returns the fork that running nodes have shown this one. No recovery query ends meanwhile, and neither side overwrites the other. */
+    Optional<Fork> findFork();
 
     /**
      * Returns 0, or, if the leader has pruned entries that this node lacks, the lowest index of a snapshot that lets

@@ -2,41 +2,31 @@ package com.lucerna.exchange.consensus;
 
 import com.lucerna.exchange.consensus.codec.RecoveryStatus;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.agrona.concurrent.EpochClock;
 
 /**
  * Makes a node a voter after each start, since it cannot tell whether its disk was rolled back (docs/recovery.md).
  *
  * <p>The rejoin path is passive: the node follows a leader as a non-voter until that leader grants it. The query path,
- * for an intact disk and only if no leader can commit without this node, fences every older term and collects a vote
- * floor, the last log position that a candidate must reach to get this node's vote. Each of its two rounds ends only on
- * evidence: the answers of a majority, and those of either all peers or all witnesses that are not excluded.
+ * for an intact disk and only if no leader can commit without this node, fences every older term and collects a
+ * {@link VoteFloor}. Each of its two rounds ends only on
+ * evidence: the answers of a majority, and those of either all peers or all witnesses that are not excluded. It waits while the
+ * answers show a {@link Fork}.
  */
 final class Recovery {
-    /**
-     * A server that was declared lost may return with a history of further queries, which must lose against the new one. The clock
-     * times this factor exceeds their terms, and gains a step in 16 ms on those of an earlier declaration.
-     */
-    private static final long DECLARED_LOSS_TERM_FACTOR = 1 << 20;
-
-    /**
-     * A missing peer may return with queries that rollbacks of all other servers have forgotten. The clock times this factor gains a
-     * query's step in 64 ms, and stays below the term of a declaration even if the clocks are years apart.
-     */
-    private static final long MISSING_PEER_TERM_FACTOR = 1 << 18;
-
-    /** The year 2109. It keeps a scaled clock from overflowing a term. */
-    private static final long MAX_CLOCK_MS = 1L << 42;
-
     private final NodeState state;
     private final Outbox outbox;
-    private final EpochClock epochClock;
+    private final ForkDetector forks;
+    private final VoteFloor floor;
     private final RandomGenerator random;
     private final int selfMask;
+    private final Map<Integer, LogSummary> answersByPeerId = new TreeMap<>();
     private final Set<Integer> answeredWitnessIds = new HashSet<>();
 
     /** The witnesses that have reported their terms since this start, whether or not they adopted this node's. */
@@ -57,8 +47,6 @@ final class Recovery {
     private long recoveryTerm;
     private long deadlineNs;
     private long resendNs;
-    private LogPosition highestAnswer = LogPosition.ZERO;
-    private LogPosition peerFloor = LogPosition.ZERO;
 
     /** The peers that campaigned early in the wait for a leader, or still recovered late in it, and so cannot win. */
     private int unelectablePeerMask;
@@ -68,10 +56,11 @@ final class Recovery {
     /** The peers that the repeated query treats as failed if they report the floor again. */
     private int ignoredPeerMask;
 
-    Recovery(NodeState state, Outbox outbox, EpochClock epochClock, RandomGenerator random) {
+    Recovery(NodeState state, Outbox outbox, ForkDetector forks, RandomGenerator random) {
         this.state = state;
         this.outbox = outbox;
-        this.epochClock = epochClock;
+        this.forks = forks;
+        floor = new VoteFloor(state);
         this.random = random;
         selfMask = 1 << state.config.nodeId();
         isIntact = state.log.getDiskCondition() == DiskCondition.INTACT;
@@ -81,14 +70,16 @@ final class Recovery {
         return state.isRecovered() ? RecoveryState.RECOVERED : phase;
     }
 
-    boolean canVoteFor(LogPosition candidateLast) {
-        return state.isRecovered()
-                && candidateLast.isAtLeast(peerFloor)
-                && candidateLast.isAtLeast(state.getWitnessedPosition());
+    boolean canVoteFor(LogSummary candidate) {
+        return state.isRecovered() && floor.admitsCandidate(candidate);
     }
 
-    void recordPreVoteRequest(int candidateId, LogPosition candidateLast) {
-        if (!candidateLast.isAtLeast(peerFloor)) {
+    boolean isBehindWitnesses() {
+        return !floor.reachesWitnesses(state.summarizeLog());
+    }
+
+    void recordPreVoteRequest(int candidateId, LogSummary candidate) {
+        if (!floor.reachesPeers(candidate)) {
             hasFloorDeniedCandidate = true;
         } else if (!isLateInWait()) {
             unelectablePeerMask |= 1 << candidateId;
@@ -109,10 +100,6 @@ final class Recovery {
         if (missingEvidence.isBlocking()) {
             peerIds.stream().filter(missingEvidence.peerIds()::contains).forEach(peerId -> lostPeerMask |= 1 << peerId);
             witnessIds.stream().filter(missingEvidence.witnessIds()::contains).forEach(lostWitnessIds::add);
-            if (phase != RecoveryState.REJOINING && hasDeclaredLoss()) {
-                // The term of the running query lacks DECLARED_LOSS_TERM_FACTOR.
-                startProbeRound();
-            }
         }
     }
 
@@ -122,6 +109,9 @@ final class Recovery {
         }
         long nowNs = state.getNowNs();
         if (state.isRecovered() && state.hasLiveLeader()) {
+            if (state.branches.isTermConfirmed()) {
+                floor.settle();
+            }
             enterRecoveredPhase();
             return 0;
         }
@@ -153,7 +143,7 @@ final class Recovery {
             case RECOVERED -> {
                 // The peer that set the floor may have failed since, with entries that nobody else holds. Asking
                 // again is as safe as a restart, and lets the remaining majority elect a leader.
-                if (state.getLastPosition().isAtLeast(peerFloor)) {
+                if (floor.reachesPeers(state.summarizeLog())) {
                     enterRecoveredPhase();
                 } else {
                     ignoredPeerMask = hasFloorDeniedCandidate ? unelectablePeerMask : 0;
@@ -182,7 +172,7 @@ final class Recovery {
         phase = newPhase;
         nonce = newNonce;
         answeredMask = selfMask;
-        highestAnswer = LogPosition.ZERO;
+        answersByPeerId.clear();
         isRoundDeclined = false;
         resendNs = state.getNowNs();
     }
@@ -199,7 +189,8 @@ final class Recovery {
                 peerId, requestNonce, isDeclined ? RecoveryStatus.DECLINED : RecoveryStatus.ANSWERED, isIntact);
     }
 
-    void onReply(int peerId, long term, long replyNonce, boolean isDeclined, boolean isPeerIntact, LogPosition last) {
+    void onReply(int peerId, long term, long replyNonce, boolean isDeclined, boolean isPeerIntact, LogSummary log) {
+        forks.recordAncestry(peerId, isPeerIntact ? log.ancestry() : Ancestry.UNTRACKED);
         highestSeenTerm = Math.max(highestSeenTerm, term);
         if (phase == RecoveryState.RECOVERED || replyNonce != nonce || isRoundDeclined) {
             return;
@@ -208,18 +199,19 @@ final class Recovery {
             missingEvidence = MissingEvidence.NONE;
             startProbeRound();
             isRoundDeclined = true;
-        } else if (isPeerIntact && ((ignoredPeerMask & (1 << peerId)) == 0 || !last.isAtLeast(peerFloor))) {
+        } else if (isPeerIntact && ((ignoredPeerMask & (1 << peerId)) == 0 || !floor.reachesPeers(log))) {
             answeredMask |= 1 << peerId;
-            highestAnswer = highestAnswer.max(last);
+            answersByPeerId.merge(
+                    peerId, log, (first, second) -> first.last().isAtLeast(second.last()) ? first : second);
             advancePhase();
         }
     }
 
     void onWitnessReport(int witnessId, long adoptedTerm, LogPosition watermark, boolean hasRecord) {
-        state.recordWitnessedPosition(watermark);
+        floor.recordWatermark(watermark);
         highestSeenTerm = Math.max(highestSeenTerm, Math.max(adoptedTerm, watermark.term()));
         // A witness that has lost its disk looks like a new one, and only a cluster without entries expects that.
-        if (!hasRecord && !highestAnswer.max(state.getLastPosition()).equals(LogPosition.ZERO)) {
+        if (!hasRecord && hasAnyEntry()) {
             reportedWitnessIds.remove(witnessId);
             return;
         }
@@ -232,15 +224,29 @@ final class Recovery {
         }
     }
 
+    private boolean hasAnyEntry() {
+        return !state.getLastPosition().equals(LogPosition.ZERO)
+                || answersByPeerId.values().stream().anyMatch(log -> !log.last().equals(LogPosition.ZERO));
+    }
+
     private void advancePhase() {
         if (!state.isMajority(answeredMask) || state.listener.isMembershipOutdated()) {
+            return;
+        }
+        if (forks.findFork().isPresent()) {
+            if (phase != RecoveryState.REJOINING) {
+                // Only this round is repeated, so it notices when one side has stopped.
+                startProbeRound();
+            }
             return;
         }
         if (phase == RecoveryState.REJOINING) {
             if (!checkEvidence(reportedWitnessIds)) {
                 return;
             }
-            recoveryTerm = computeQueryTerm();
+            recoveryTerm = state.listener.chooseQueryTerm(
+                    Math.max(highestSeenTerm, state.getTerm()),
+                    Integer.bitCount(answeredMask) < state.config.nodeCount());
             state.enterTerm(recoveryTerm, state.config.nodeId(), RaftRole.FOLLOWER);
             startRound(RecoveryState.QUERYING_PEERS, random.nextLong());
             return;
@@ -253,15 +259,6 @@ final class Recovery {
         if (checkEvidence(answeredWitnessIds)) {
             finishQuery(hasDeclaredLoss());
         }
-    }
-
-    private long computeQueryTerm() {
-        boolean isPeerMissing = Integer.bitCount(answeredMask) < state.config.nodeCount();
-        // Earlier releases took this term from the clock, and their witnesses forgot it at a restart.
-        long scale = hasDeclaredLoss() ? DECLARED_LOSS_TERM_FACTOR : isPeerMissing ? MISSING_PEER_TERM_FACTOR : 1;
-        return Math.max(
-                Math.max(highestSeenTerm, state.getTerm()) + RaftNode.QUERY_TERM_STEP,
-                scale * Math.min(epochClock.time(), MAX_CLOCK_MS));
     }
 
     /** Returns whether all peers or all witnesses have answered or are declared lost, and records those that have not. */
@@ -291,7 +288,7 @@ final class Recovery {
     }
 
     private void finishQuery(boolean isUnconfirmed) {
-        peerFloor = highestAnswer;
+        floor.setPeerAnswers(List.copyOf(answersByPeerId.values()));
         finishRecovery(isUnconfirmed);
     }
 

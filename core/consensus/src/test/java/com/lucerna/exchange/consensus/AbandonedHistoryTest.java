@@ -2,20 +2,21 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A majority is rolled back and recovers without the other nodes, which later return with the abandoned history. */
 class AbandonedHistoryTest {
     private static final int SEED_COUNT = 5;
     private static final int RETURNING_WITNESS_ID = 1;
-    private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
     enum Return {
         BESIDE_A_LEADER,
@@ -51,13 +52,12 @@ class AbandonedHistoryTest {
         IntStream.range(0, cluster.nodes.length).forEach(cluster::start);
     }
 
-    private void rollBackMajorityAndWitness(long clockOffsetMs) {
+    private void rollBackMajorityAndWitness() {
         abandonedWatermark = new LogPosition(cluster.releasedEntries.getLast().term(), cluster.releasedEntries.size());
         majorityIds.forEach(cluster::crash);
         cluster.run(100);
         for (int nodeId : majorityIds) {
             cluster.nodes[nodeId].log = oldDisks.get(nodeId).copyDurableState();
-            cluster.nodes[nodeId].clockOffsetMs = clockOffsetMs;
         }
         cluster.rollBackWitness(oldEntryCount);
     }
@@ -74,30 +74,13 @@ class AbandonedHistoryTest {
         cluster.checkRunningLogs();
     }
 
+    /** The abandoned history has a restart and up to three declarations, so its terms are mostly higher than the new ones. */
     @ParameterizedTest
     @EnumSource
     void declaredNodeErasesNoLaterEntry(Return kind) {
-        assertDeclaredNodeErasesNoLaterEntry(kind, 3, 0);
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void firstDeclaredNodeErasesNoLaterEntryWithClocksThatAreBehind(Return kind) {
-        assertDeclaredNodeErasesNoLaterEntry(kind, 0, -DAY_MS);
-    }
-
-    @Test
-    @ExpectedFailure(
-            bug = "r6-cluster2-02-earlier-declaration-outranks-new-history",
-            message = "released entry differs")
-    void declaredNodeErasesNoLaterEntryWithClocksThatAreBehind() {
-        assertDeclaredNodeErasesNoLaterEntry(Return.AT_A_RESTART_OF_ALL, 3, -DAY_MS);
-    }
-
-    /** The abandoned history has {@code declarationCount} declarations. The one that abandons it has {@code clockOffsetMs}. */
-    private void assertDeclaredNodeErasesNoLaterEntry(Return kind, int declarationCount, long clockOffsetMs) {
-        for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
-            startCluster(seed < SEED_COUNT ? 3 : 5, seed);
+        for (int seed = 0; seed < 4 * SEED_COUNT; seed++) {
+            startCluster(seed % 4 < 2 ? 3 : 5, seed);
+            int declarationCount = seed < 2 * SEED_COUNT ? 3 : 0;
             for (int count = 0; count < declarationCount; count++) {
                 cluster.crashAllNodes();
                 // With an odd seed, each history declares a node of the other's majority lost.
@@ -106,21 +89,131 @@ class AbandonedHistoryTest {
                         majorityIds.stream().map(nodeId -> nodeId + firstId).toList());
             }
             restartAllNodes();
-            cluster.commitEntries(300);
-            cluster.waitUntilConverged();
-            if (kind == Return.AS_A_PAUSED_LEADER) {
-                cluster.getRaft(cluster.findLeader()).transferLeadership(minorityIds.getFirst(), "the test", 1);
-                cluster.waitUntil(() -> cluster.findLeader() == minorityIds.getFirst());
-                cluster.waitUntilConverged();
-                minorityIds.forEach(nodeId -> cluster.nodes[nodeId].isPaused = true);
-            } else {
-                minorityIds.forEach(cluster::crash);
-            }
-            rollBackMajorityAndWitness(clockOffsetMs);
-            cluster.recoverWithDeclaration(majorityIds);
+            abandonHistory(kind);
 
             returnMinority(kind);
 
+            assertForkErasesNeitherSide();
+            // Without node 0, the new history has no majority of intact disks.
+            if (kind != Return.BESIDE_AN_EMPTY_DISK) {
+                resolveFork();
+            }
+        }
+    }
+
+    /** The abandoned entries continue a branch that the new history descends from. */
+    @ParameterizedTest
+    @EnumSource
+    void declaredNodeWithoutARecoveryOfItsOwnRejoinsByItself(Return kind) {
+        for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
+            startCluster(seed < SEED_COUNT ? 3 : 5, seed);
+            abandonHistory(kind);
+
+            returnMinority(kind);
+
+            assertAllNodesHaveTheReleasedEntries();
+        }
+    }
+
+    private void abandonHistory(Return kind) {
+        cluster.commitEntries(300);
+        cluster.waitUntilConverged();
+        if (kind == Return.AS_A_PAUSED_LEADER) {
+            cluster.getRaft(cluster.findLeader()).transferLeadership(minorityIds.getFirst(), "the test", 1);
+            cluster.waitUntil(() -> cluster.findLeader() == minorityIds.getFirst());
+            cluster.waitUntilConverged();
+            minorityIds.forEach(nodeId -> cluster.nodes[nodeId].isPaused = true);
+        } else {
+            minorityIds.forEach(cluster::crash);
+        }
+        rollBackMajorityAndWitness();
+        cluster.recoverWithDeclaration(majorityIds);
+        cluster.run(100);
+    }
+
+    private void assertForkErasesNeitherSide() {
+        cluster.run(5000);
+        majorityIds.stream().skip(1).forEach(nodeId -> cluster.checkLog(cluster.nodes[nodeId]));
+        for (int nodeId : minorityIds) {
+            assertThat(cluster.nodes[nodeId].log.getTerm(abandonedWatermark.index()))
+                    .isEqualTo(abandonedWatermark.term());
+            Fork fork = cluster.getRaft(nodeId).findFork().orElseThrow();
+            assertThat(List.of(fork.firstNodeIds(), fork.secondNodeIds()))
+                    .anyMatch(side -> side.contains(nodeId) && minorityIds.containsAll(side))
+                    .anyMatch(side -> majorityIds.containsAll(side));
+        }
+    }
+
+    /** Follows the manual. The restart makes the nodes forget the abandoned witness's report. */
+    private void resolveFork() {
+        minorityIds.forEach(nodeId -> cluster.restart(nodeId, new MemoryLog(DiskCondition.EMPTY)));
+        majorityIds.stream()
+                .filter(nodeId -> cluster.getRaft(nodeId).isBehindWitnesses())
+                .forEach(nodeId -> cluster.restart(nodeId, cluster.nodes[nodeId].log.copyDurableState()));
+        assertAllNodesHaveTheReleasedEntries();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BESIDE_A_LEADER", "AFTER_A_WITNESS", "AS_A_PAUSED_LEADER"})
+    void majorityKeepsServingBesideAForkedNode(Return kind) {
+        for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
+            startCluster(seed < SEED_COUNT ? 3 : 5, seed);
+            restartAllNodes();
+            cluster.waitUntilConverged();
+            restartAllNodes();
+            abandonHistory(kind);
+
+            returnMinority(kind);
+            cluster.run(1000);
+
+            long term = cluster.getRaft(cluster.findLeader()).getTerm();
+            assertForkErasesNeitherSide();
+            cluster.commitEntries(1);
+            assertThat(cluster.releasedEntries.getLast().term()).isEqualTo(term);
+        }
+    }
+
+    /** Neither log has an entry of the other's branches any more, so only the stored lists can tell them apart. */
+    @Test
+    void forkIsDetectedAfterBothSidesHavePrunedTheirLogs() {
+        startCluster(3, 1);
+        restartAllNodes();
+        cluster.waitUntilConverged();
+        restartAllNodes();
+        abandonHistory(Return.AT_A_RESTART_OF_ALL);
+        cluster.crashAllNodes();
+        Arrays.stream(cluster.nodes).forEach(node -> node.log.prunePrefix(node.log.getDurableIndex()));
+
+        restartAllNodes();
+
+        assertForkErasesNeitherSide();
+        resolveFork();
+    }
+
+    /** Its terms came from a clock, and it has stored no branch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonedLogOfAnEarlierReleaseErasesNoLaterEntry(boolean isPruned) {
+        startCluster(3, 1);
+        cluster.crashAllNodes();
+        MemoryLog abandonedLog = cluster.nodes[2].log;
+        for (int count = 0; count < 300; count++) {
+            abandonedLog.tryAppend(
+                    1_800_000_000_000L << 20, EntryType.APPLICATION, new UnsafeBuffer(new byte[8]), 0, 8);
+        }
+        abandonedLog.saveConfirmedBranches(List.of());
+        abandonedLog.sync();
+        abandonedLog.prunePrefix(isPruned ? 200 : 0);
+        cluster.recoverWithDeclaration(majorityIds);
+
+        restartAllNodes();
+
+        cluster.run(5000);
+        majorityIds.forEach(nodeId -> cluster.checkLog(cluster.nodes[nodeId]));
+        if (isPruned) {
+            assertThat(cluster.getRaft(2).findFork()).contains(new Fork(Set.of(2), Set.of(0, 1)));
+            resolveFork();
+        } else {
             assertAllNodesHaveTheReleasedEntries();
         }
     }
@@ -228,16 +321,6 @@ class AbandonedHistoryTest {
 
     @Test
     void missingNodeErasesNoLaterEntryAfterAnUnnoticedRollback() {
-        assertUnnoticedRollbackLosesNoLaterEntry(0);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "r6-ops2-lead-01-unnoticed-rollback", message = "released entry differs")
-    void missingNodeErasesNoLaterEntryAfterAnUnnoticedRollbackWithClocksThatAreBehind() {
-        assertUnnoticedRollbackLosesNoLaterEntry(-DAY_MS);
-    }
-
-    private void assertUnnoticedRollbackLosesNoLaterEntry(long clockOffsetMs) {
         startCluster(3, 1);
         for (int count = 0; count < 3; count++) {
             cluster.crashAllNodes();
@@ -246,16 +329,17 @@ class AbandonedHistoryTest {
         }
         restartAllNodes();
         cluster.waitUntilConverged();
+        cluster.run(100);
         minorityIds.forEach(cluster::crash);
-        rollBackMajorityAndWitness(clockOffsetMs);
+        rollBackMajorityAndWitness();
         cluster.run(1000);
         majorityIds.forEach(cluster::start);
         cluster.commitEntries(50);
 
         restartAllNodes();
-        cluster.run(3000);
 
+        assertForkErasesNeitherSide();
         cluster.checkLog(cluster.nodes[0]);
-        assertAllNodesHaveTheReleasedEntries();
+        resolveFork();
     }
 }

@@ -22,6 +22,8 @@ final class MemoryLog implements RaftLog {
     private int votedFor = RaftNode.NO_NODE;
     private long durableTerm;
     private int durableVotedFor = RaftNode.NO_NODE;
+    private List<Long> branchIds = List.of();
+    private List<Long> durableBranchIds = List.of();
     boolean isFull;
 
     MemoryLog(DiskCondition condition) {
@@ -32,6 +34,7 @@ final class MemoryLog implements RaftLog {
         durableIndex = getLastIndex();
         durableTerm = term;
         durableVotedFor = votedFor;
+        durableBranchIds = branchIds;
     }
 
     /** Returns what a start after a power loss would find. */
@@ -42,6 +45,7 @@ final class MemoryLog implements RaftLog {
         copy.baseTerm = baseTerm;
         copy.term = durableTerm;
         copy.votedFor = durableVotedFor;
+        copy.branchIds = durableBranchIds;
         copy.sync();
         return copy;
     }
@@ -125,8 +129,19 @@ final class MemoryLog implements RaftLog {
     }
 
     @Override
-    public boolean isTermAndVoteDurable() {
-        return term == durableTerm && votedFor == durableVotedFor;
+    public List<Long> getConfirmedBranches() {
+        return branchIds;
+    }
+
+    @Override
+    public void saveConfirmedBranches(List<Long> newBranchIds) {
+        assertThat(newBranchIds).hasSizeLessThanOrEqualTo(MAX_BRANCH_COUNT).isSorted();
+        branchIds = List.copyOf(newBranchIds);
+    }
+
+    @Override
+    public boolean isStateDurable() {
+        return term == durableTerm && votedFor == durableVotedFor && branchIds.equals(durableBranchIds);
     }
 
     @Override

@@ -1,22 +1,21 @@
 package com.lucerna.exchange.consensus;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
  * Random sequences of declarations, rejoins and rollbacks. After each, a majority must commit, and must have every released entry
- * that no declaration gave up. {@code -DseedCount=N} runs more seeds.
+ * that no declaration gave up. Only the abandoned side of a fork is emptied. {@code -DseedCount=N} runs more seeds.
  */
 class RandomizedDeclarationTest {
     private static final int SEED_COUNT = Integer.getInteger("seedCount", 30);
     private static final int ROUND_COUNT = 8;
-    private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
     /** The disks of all nodes, and the number of entries that were released when they were copied. */
     private record Backup(List<MemoryLog> disks, int entryCount) {}
@@ -25,31 +24,23 @@ class RandomizedDeclarationTest {
     private TestCluster cluster;
 
     @Test
-    void declarationsThatLoseNothingKeepReleasedEntriesWithWrongClocks() {
-        runSeeds(DAY_MS, false);
+    void declarationsThatLoseNothingKeepReleasedEntries() {
+        runSeeds(false);
     }
 
     @Test
-    void abandonedHistoriesEraseNoLaterEntryWithRightClocks() {
-        runSeeds(0, true);
+    void abandonedHistoriesEraseNoLaterEntry() {
+        runSeeds(true);
     }
 
-    @Test
-    @ExpectedFailure(
-            bug = "r6-cluster2-02-earlier-declaration-outranks-new-history",
-            message = "earlier leader of term")
-    void abandonedHistoriesEraseNoLaterEntryWithWrongClocks() {
-        runSeeds(DAY_MS, true);
-    }
-
-    private void runSeeds(long maxClockErrorMs, boolean canAbandonHistory) {
+    private void runSeeds(boolean canAbandonHistory) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             try {
                 cluster = TestCluster.createRunning(seed % 2 == 0 ? 3 : 5, seed);
                 cluster.hasRolledBackDisk = true;
                 backups.clear();
                 for (int round = 0; round < ROUND_COUNT; round++) {
-                    runRound(maxClockErrorMs, canAbandonHistory);
+                    runRound(canAbandonHistory);
                 }
             } catch (AssertionError failure) {
                 throw new AssertionError("seed=" + seed + ": " + failure.getMessage(), failure);
@@ -57,7 +48,7 @@ class RandomizedDeclarationTest {
         }
     }
 
-    private void runRound(long maxClockErrorMs, boolean canAbandonHistory) {
+    private void runRound(boolean canAbandonHistory) {
         cluster.crashAllNodes();
         backups.add(new Backup(
                 Arrays.stream(cluster.nodes)
@@ -66,10 +57,8 @@ class RandomizedDeclarationTest {
                 cluster.releasedEntries.size()));
         for (int count = cluster.random.nextInt(1, 3); count > 0; count--) {
             cluster.crashAllNodes();
-            drawClockOffsets(maxClockErrorMs);
             cluster.recoverWithDeclaration(drawMajority());
         }
-        drawClockOffsets(maxClockErrorMs);
         switch (cluster.random.nextInt(canAbandonHistory ? 4 : 3)) {
             case 0 -> {}
             case 1 -> {
@@ -80,9 +69,7 @@ class RandomizedDeclarationTest {
             case 2 -> rollBackMinorityAndWitness();
             default -> abandonHistory();
         }
-        listShuffledNodeIds().stream()
-                .filter(nodeId -> !cluster.isRunning(nodeId))
-                .forEach(cluster::start);
+        startStoppedNodes();
         assertProgressWithoutLoss();
     }
 
@@ -100,9 +87,25 @@ class RandomizedDeclarationTest {
         restoreDisks(backups.getLast(), majorityIds);
         cluster.rollBackWitness(backups.getLast().entryCount());
         cluster.recoverWithDeclaration(majorityIds);
+        cluster.run(100);
         if (cluster.random.nextBoolean()) {
             cluster.crashAllNodes();
         }
+        startStoppedNodes();
+        cluster.run(3000);
+        assertThat(majorityIds).allSatisfy(nodeId -> cluster.checkLog(cluster.nodes[nodeId]));
+        listShuffledNodeIds().stream()
+                .filter(nodeId -> !majorityIds.contains(nodeId)
+                        && cluster.getRaft(nodeId).findFork().isPresent())
+                .toList()
+                .forEach(nodeId -> cluster.restart(nodeId, new MemoryLog(DiskCondition.EMPTY)));
+        cluster.run(2000);
+    }
+
+    private void startStoppedNodes() {
+        listShuffledNodeIds().stream()
+                .filter(nodeId -> !cluster.isRunning(nodeId))
+                .forEach(cluster::start);
     }
 
     private void restoreDisks(Backup backup, List<Integer> nodeIds) {
@@ -115,12 +118,6 @@ class RandomizedDeclarationTest {
         cluster.commitEntries(1);
         cluster.waitUntilConverged();
         cluster.checkRunningLogs();
-    }
-
-    private void drawClockOffsets(long maxClockErrorMs) {
-        for (TestCluster.Node node : cluster.nodes) {
-            node.clockOffsetMs = cluster.random.nextLong(-maxClockErrorMs, maxClockErrorMs + 1);
-        }
     }
 
     private List<Integer> drawMajority() {

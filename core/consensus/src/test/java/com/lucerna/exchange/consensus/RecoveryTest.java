@@ -2,11 +2,9 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -221,60 +219,6 @@ class RecoveryTest {
         assertThat(raft.isRecovered()).isFalse();
     }
 
-    /** Otherwise the lost node's log would replace the new history on its return, or pass for it. */
-    @ParameterizedTest
-    @CsvSource({"0, 0", "1, 0", "3, 60000", "5, 0"})
-    void declaredLossTakesATermAboveThoseOfTheAbandonedHistory(int declarationCount, int delayMs) {
-        assertDeclarationOutranksAbandonedHistory(declarationCount, delayMs);
-    }
-
-    @Test
-    @ExpectedFailure(
-            bug = "r6-cluster2-02-earlier-declaration-outranks-new-history",
-            message = "the term of the new history")
-    void declaredLossWithAClockThatIsBehindOutranksAnEarlierDeclaration() {
-        assertDeclarationOutranksAbandonedHistory(1, -60_000);
-    }
-
-    /** The abandoned history has three restarts, and then its declarations. The last rollback follows it after {@code delayMs}; a negative one steps a clock back. */
-    private void assertDeclarationOutranksAbandonedHistory(int declarationCount, int delayMs) {
-        cluster.waitUntilConverged();
-        MemoryLog followerDisk = cluster.nodes[followerId].log.copyDurableState();
-        MemoryLog laggingDisk = cluster.nodes[laggingId].log.copyDurableState();
-        for (int restartCount = 0; restartCount < 3; restartCount++) {
-            List.of(0, 1, 2).forEach(cluster::crash);
-            List.of(0, 1, 2).forEach(cluster::start);
-            cluster.waitUntil(() -> cluster.findLeader() >= 0);
-        }
-        long abandonedTerm = cluster.getRaft(cluster.findLeader()).getTerm();
-        for (int index = 0; index < declarationCount; index++) {
-            abandonedTerm = index == 0
-                    ? recoverFromOldDisks(followerDisk, laggingDisk)
-                    : recoverFromOldDisks(cluster.nodes[followerId].log.copyDurableState(), laggingDisk);
-        }
-        cluster.run(Math.max(0, delayMs));
-        cluster.nodes[followerId].clockOffsetMs = Math.min(0, delayMs);
-
-        assertThat(recoverFromOldDisks(followerDisk, laggingDisk))
-                .as("the term of the new history")
-                .isGreaterThan(abandonedTerm + 100_000);
-    }
-
-    /** Returns the term of the recovery. */
-    private long recoverFromOldDisks(MemoryLog followerDisk, MemoryLog laggingDisk) {
-        cluster.isWitnessReachable = false;
-        List.of(0, 1, 2).forEach(cluster::crash);
-        // A message in flight would reveal its term.
-        cluster.run(100);
-        cluster.restart(followerId, followerDisk.copyDurableState());
-        cluster.restart(laggingId, laggingDisk.copyDurableState());
-        cluster.run(5000);
-        RaftNode raft = cluster.getRaft(followerId);
-        raft.declareLost(Set.of(leaderId), Set.of());
-        cluster.waitUntil(raft::isRecovered);
-        return raft.getTerm();
-    }
-
     private RaftNode restartWithoutEvidence() {
         cluster.isWitnessReachable = false;
         cluster.crash(leaderId);
@@ -285,18 +229,16 @@ class RecoveryTest {
     }
 
     @Test
-    void queryTermExceedsForgottenVotesAfterTheClockMovedBack() {
+    void queryTermExceedsForgottenVotes() {
         cluster.hasRolledBackDisk = true;
         MemoryLog oldDisk = cluster.nodes[followerId].log.copyDurableState();
         cluster.crash(laggingId);
-        cluster.nodes[followerId].clockOffsetMs = TimeUnit.DAYS.toMillis(1);
         cluster.restart(followerId, oldDisk.copyDurableState());
         cluster.waitUntil(cluster.getRaft(followerId)::isRecovered);
         cluster.waitUntil(() -> cluster.findLeader() >= 0);
         long forgottenTerm = cluster.getRaft(followerId).getTerm();
 
         cluster.crash(leaderId);
-        cluster.nodes[followerId].clockOffsetMs = 0;
         cluster.restart(followerId, oldDisk);
         cluster.start(laggingId);
         cluster.waitUntil(cluster.getRaft(followerId)::isRecovered);

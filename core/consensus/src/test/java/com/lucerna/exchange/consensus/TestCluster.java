@@ -2,6 +2,7 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.consensus.codec.MessageHeaderEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,14 +31,11 @@ final class TestCluster {
         RaftNode raft;
         boolean isPaused;
         int syncIntervalMs = 1;
-        long clockOffsetMs;
         long checkedIndex;
         long checkedTerm;
         boolean isUnconfirmed;
         int revocationCount;
     }
-
-    private static final long START_EPOCH_MS = 1_800_000_000_000L;
 
     final Node[] nodes;
     final SplittableRandom random;
@@ -54,6 +52,9 @@ final class TestCluster {
     /** The nodes that do not reach the witness although others do. */
     int witnessCutMask;
 
+    /** The nodes that behave as release 2dc7f208 from their next start: they track no branches, and send schema version 0. */
+    int untrackedMask;
+
     boolean hasRolledBackDisk;
 
     /** The last term of the history that {@link #rollBackWitness} has abandoned. Its leader has nothing left to release. */
@@ -62,6 +63,8 @@ final class TestCluster {
     private final PriorityQueue<Message> messages =
             new PriorityQueue<>(Comparator.comparingLong(Message::deliveryMs).thenComparingLong(Message::sequence));
     private final Map<Integer, Long> witnessQueries = new HashMap<>();
+    private final Map<Integer, LogPosition> witnessNotices = new HashMap<>();
+    private LogPosition noticedPosition = LogPosition.ZERO;
     private long messageCount;
     private long proposalCount;
     private long witnessTerm;
@@ -91,6 +94,7 @@ final class TestCluster {
     void start(int nodeId) {
         Node node = nodes[nodeId];
         node.checkedIndex = 0;
+        boolean isTracking = (untrackedMask & (1 << nodeId)) == 0;
         var transport = new RaftTransport() {
             @Override
             public void send(int peerId, DirectBuffer buffer, int offset, int length) {
@@ -105,6 +109,9 @@ final class TestCluster {
             private void transmit(int peerId, DirectBuffer buffer, int offset, int length, int queueDelayMs) {
                 byte[] bytes = new byte[length];
                 buffer.getBytes(offset, bytes);
+                if (!isTracking) {
+                    new MessageHeaderEncoder().wrap(new UnsafeBuffer(bytes), 0).version((short) 0);
+                }
                 do {
                     if (random.nextDouble() >= lossProbability && !isBlocked[nodeId][peerId]) {
                         long deliveryMs = nowMs + queueDelayMs + random.nextInt(minDelayMs, maxDelayMs + 1);
@@ -114,6 +121,11 @@ final class TestCluster {
             }
         };
         var listener = new RaftListener() {
+            @Override
+            public boolean tracksBranches() {
+                return isTracking;
+            }
+
             @Override
             public void onRoleChange(RaftRole role, long term, int leaderId) {
                 if (role == RaftRole.LEADER) {
@@ -134,6 +146,11 @@ final class TestCluster {
             }
 
             @Override
+            public void onWitnessRequired(long term, long index) {
+                witnessNotices.put(nodeId, new LogPosition(term, index));
+            }
+
+            @Override
             public void onRecovered(boolean isUnconfirmed) {
                 node.isUnconfirmed = isUnconfirmed;
             }
@@ -147,14 +164,7 @@ final class TestCluster {
             }
         };
         var config = new RaftConfig(nodeId, nodes.length, RaftConfig.DEFAULT_ELECTION_TIMEOUT);
-        node.raft = new RaftCore(
-                config,
-                node.log,
-                transport,
-                listener,
-                () -> nowMs * 1_000_000,
-                () -> START_EPOCH_MS + nowMs + node.clockOffsetMs,
-                random.split());
+        node.raft = new RaftCore(config, node.log, transport, listener, () -> nowMs * 1_000_000, random.split());
     }
 
     /** Cuts the power: unsynced writes are lost and no link closes. */
@@ -163,18 +173,21 @@ final class TestCluster {
         nodes[nodeId].isPaused = false;
         nodes[nodeId].log = nodes[nodeId].log.copyDurableState();
         witnessQueries.remove(nodeId);
+        witnessNotices.remove(nodeId);
     }
 
     void rollBackWitness(int entryCount) {
         abandonedTerm = releasedEntries.getLast().term();
         releasedEntries.subList(entryCount, releasedEntries.size()).clear();
         witnessTerm = 0;
+        noticedPosition = LogPosition.ZERO;
     }
 
     /** Rolls the witness back to {@code entryCount} until the next release. The later entries stay released. */
     void limitWitness(int entryCount) {
         maxWitnessedIndex = entryCount;
         witnessTerm = 0;
+        noticedPosition = LogPosition.ZERO;
     }
 
     void closeLinks(int nodeId) {
@@ -294,13 +307,18 @@ final class TestCluster {
             node.log.sync();
         }
         Long queryTerm = witnessQueries.remove(nodeId);
-        if (queryTerm != null && isWitnessReachable && (witnessCutMask & (1 << nodeId)) == 0) {
-            witnessTerm = Math.max(witnessTerm, queryTerm);
-            int watermarkIndex = Math.min(releasedEntries.size(), maxWitnessedIndex);
-            long watermarkTerm = watermarkIndex == 0
+        LogPosition notice = witnessNotices.remove(nodeId);
+        if ((queryTerm != null || notice != null) && isWitnessReachable && (witnessCutMask & (1 << nodeId)) == 0) {
+            witnessTerm = Math.max(witnessTerm, queryTerm == null ? 0 : queryTerm);
+            if (notice != null && notice.term() >= witnessTerm) {
+                noticedPosition = noticedPosition.max(notice);
+            }
+            int releasedIndex = Math.min(releasedEntries.size(), maxWitnessedIndex);
+            long releasedTerm = releasedIndex == 0
                     ? 0
-                    : releasedEntries.get(watermarkIndex - 1).term();
-            node.raft.onWitnessReport(0, witnessTerm, watermarkTerm, watermarkIndex, true);
+                    : releasedEntries.get(releasedIndex - 1).term();
+            LogPosition watermark = noticedPosition.max(new LogPosition(releasedTerm, releasedIndex));
+            node.raft.onWitnessReport(0, witnessTerm, watermark.term(), watermark.index(), true);
         }
         long snapshotIndex = node.raft.getRequiredSnapshotIndex();
         if (snapshotIndex > 0 && snapshotIndex <= releasedEntries.size()) {
@@ -349,8 +367,9 @@ final class TestCluster {
         run(5000);
         Set<Integer> allIds = IntStream.range(0, nodes.length).boxed().collect(Collectors.toSet());
         nodeIds.forEach(nodeId -> getRaft(nodeId).declareLost(allIds, Set.of()));
-        commitEntries(50);
+        waitUntil(() -> findLeader() >= 0);
         isWitnessReachable = true;
+        commitEntries(50);
     }
 
     void crashAllNodes() {

@@ -8,6 +8,7 @@ import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.volume.Volume;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.agrona.DirectBuffer;
@@ -22,7 +23,7 @@ final class LogWriter {
     /** A request to continue at {@code firstIndex} in a new segment, once the cache is written up to {@code position}. */
     record Rollover(long position, long firstIndex, long previousTerm, boolean isReset) {}
 
-    record TermAndVote(long term, int votedFor) {}
+    record RaftState(long term, int votedFor, List<Long> branchIds) {}
 
     private final LogSettings settings;
     private final TailCache cache;
@@ -38,8 +39,8 @@ final class LogWriter {
     /** Holds one element for each truncation since the last write; each needs a new leader. */
     private final Queue<Rollover> rollovers = new ConcurrentLinkedQueue<>();
 
-    private volatile TermAndVote requestedVote;
-    private volatile TermAndVote durableVote;
+    private volatile RaftState requestedState;
+    private volatile RaftState durableState;
     /** The cache position from which the disk counts as intact. */
     private volatile long intactPosition = Long.MAX_VALUE;
 
@@ -63,8 +64,8 @@ final class LogWriter {
         this.stateFile = log.stateFile();
         this.state = log.state();
         this.nonce = log.nonce();
-        this.requestedVote = new TermAndVote(state.term(), state.votedFor());
-        this.durableVote = requestedVote;
+        this.requestedState = new RaftState(state.term(), state.votedFor(), state.branchIds());
+        this.durableState = requestedState;
         this.bytes = Volume.allocateBuffer(settings.getTransferBufferBytes());
         this.buffer = new UnsafeBuffer(bytes);
         this.syncTimes = metrics.createHistogram("log_sync_ns", "Duration of a synced write of the log");
@@ -75,16 +76,16 @@ final class LogWriter {
         rollovers.add(new Rollover(cache.getPublishedPosition(), firstIndex, previousTerm, isReset));
     }
 
-    void requestVote(TermAndVote vote) {
-        requestedVote = vote;
+    void requestState(RaftState raftState) {
+        requestedState = raftState;
     }
 
-    TermAndVote getRequestedVote() {
-        return requestedVote;
+    RaftState getRequestedState() {
+        return requestedState;
     }
 
-    boolean isVoteDurable() {
-        return requestedVote.equals(durableVote);
+    boolean isStateDurable() {
+        return requestedState.equals(durableState);
     }
 
     boolean isIntactDurable() {
@@ -121,15 +122,19 @@ final class LogWriter {
 
     private int writeState() {
         boolean isIntact = position >= intactPosition && rollovers.isEmpty();
-        TermAndVote vote = requestedVote;
-        if (vote.equals(durableVote) && (!isIntact || state.condition() == DiskCondition.INTACT)) {
+        RaftState raftState = requestedState;
+        if (raftState.equals(durableState) && (!isIntact || state.condition() == DiskCondition.INTACT)) {
             return 0;
         }
         var written = new StateFile.State(
-                isIntact ? DiskCondition.INTACT : state.condition(), state.salt(), vote.term(), vote.votedFor());
+                isIntact ? DiskCondition.INTACT : state.condition(),
+                state.salt(),
+                raftState.term(),
+                raftState.votedFor(),
+                raftState.branchIds());
         stateFile.write(written);
         state = written;
-        durableVote = vote;
+        durableState = raftState;
         return 1;
     }
 
@@ -188,7 +193,7 @@ final class LogWriter {
         }
         Rollover rollover = rollovers.peek();
         return (rollover == null || rollover.position() > position)
-                && requestedVote.equals(durableVote)
+                && requestedState.equals(durableState)
                 && endOffset - startOffset < settings.getChunkBytes()
                 && fitsNextRecord(markerBytes);
     }

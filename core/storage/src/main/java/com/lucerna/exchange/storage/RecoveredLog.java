@@ -29,13 +29,14 @@ record RecoveredLog(
         if (saved == null) {
             DiskCondition condition =
                     Segment.listSequences(volume).isEmpty() ? DiskCondition.EMPTY : DiskCondition.DAMAGED;
-            saved = new StateFile.State(condition, RANDOM.nextLong() | 1, 0, RaftNode.NO_NODE);
+            saved = new StateFile.State(condition, RANDOM.nextLong() | 1, 0, RaftNode.NO_NODE, List.of());
         }
         var scanner =
                 new LogScanner(volume, saved.salt(), settings.getChunkBytes(), /* isBulk= */ true, checkpointIndex);
         boolean isDamaged = scanner.getDamage() != null;
         StateFile.State state = isDamaged && saved.condition() == DiskCondition.INTACT
-                ? new StateFile.State(DiskCondition.DAMAGED, saved.salt(), saved.term(), saved.votedFor())
+                ? new StateFile.State(
+                        DiskCondition.DAMAGED, saved.salt(), saved.term(), saved.votedFor(), saved.branchIds())
                 : saved;
         // The condition must be durable before the evidence for it is moved.
         stateFile.write(state);

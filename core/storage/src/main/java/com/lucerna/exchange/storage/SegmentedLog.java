@@ -7,6 +7,7 @@ import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.volume.Volume;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -229,24 +230,38 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
 
     @Override
     public long getCurrentTerm() {
-        return writer.getRequestedVote().term();
+        return writer.getRequestedState().term();
     }
 
     @Override
     public int getVotedFor() {
-        return writer.getRequestedVote().votedFor();
+        return writer.getRequestedState().votedFor();
     }
 
     @Override
     public void saveTermAndVote(long term, int votedFor) {
-        writer.requestVote(new LogWriter.TermAndVote(term, votedFor));
+        writer.requestState(new LogWriter.RaftState(term, votedFor, getConfirmedBranches()));
         wakeWriter.run();
     }
 
     @Override
-    public boolean isTermAndVoteDurable() {
+    public List<Long> getConfirmedBranches() {
+        return writer.getRequestedState().branchIds();
+    }
+
+    @Override
+    public void saveConfirmedBranches(List<Long> branchIds) {
+        if (branchIds.size() > MAX_BRANCH_COUNT) {
+            throw new IllegalArgumentException("branchCount=" + branchIds.size() + " exceeds " + MAX_BRANCH_COUNT);
+        }
+        writer.requestState(new LogWriter.RaftState(getCurrentTerm(), getVotedFor(), List.copyOf(branchIds)));
+        wakeWriter.run();
+    }
+
+    @Override
+    public boolean isStateDurable() {
         checkFailure();
-        return writer.isVoteDurable();
+        return writer.isStateDurable();
     }
 
     /** Closes the files. Both agents must have stopped; entries that are not yet durable are lost. */

@@ -125,7 +125,7 @@ class LogCrashTest {
             versions.removeIf(version -> !entry.equals(version.entries.get(durableIndex)));
             versions.forEach(version -> version.durableIndex = Math.max(version.durableIndex, durableIndex));
         }
-        if (log.isTermAndVoteDurable()) {
+        if (log.isStateDurable()) {
             durableTerm = log.getCurrentTerm();
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.storage.TestLog.Entry;
 import com.lucerna.exchange.volume.DirectVolume;
@@ -17,10 +18,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.Agent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentedLogTest {
     private final MemoryVolume volume = TestLog.createFormattedVolume();
@@ -83,6 +87,45 @@ class SegmentedLogTest {
         assertThat(repaired.log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
         assertThat(repaired.readAll()).isEqualTo(expected);
         assertThat(volume.listNames()).noneMatch(name -> name.startsWith("damaged-"));
+    }
+
+    @Test
+    void keepsTheConfirmedBranchesAcrossVotesAndResets() {
+        List<Long> branchIds = LongStream.rangeClosed(1, RaftLog.MAX_BRANCH_COUNT)
+                .map(id -> id << 40)
+                .boxed()
+                .toList();
+        var first = new TestLog(volume, SETTINGS);
+        first.log.saveConfirmedBranches(branchIds);
+        assertThat(first.log.isStateDurable()).isFalse();
+        first.log.saveTermAndVote(7, 1);
+        first.log.reset(100, 7);
+        first.runAgents(20);
+
+        SegmentedLog log = new TestLog(volume.createCopy(), SETTINGS).log;
+        assertThat(log.getConfirmedBranches()).isEqualTo(branchIds);
+        assertThat(log.getCurrentTerm()).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, INTACT", "2, DAMAGED"})
+    void readsNoCopyOfTheStateWithADamagedBranchId(int damagedCopyCount, DiskCondition expectedCondition) {
+        var first = new TestLog(volume, SETTINGS);
+        first.log.saveConfirmedBranches(List.of(5L, 9L));
+        first.appendDurably(3);
+        MemoryVolume copy = volume.createCopy();
+        try (VolumeFile file = copy.open(StateFile.NAME)) {
+            ByteBuffer content = Volume.allocateBuffer(2 * Volume.BLOCK_BYTES);
+            file.read(0, content);
+            for (int copyIndex = 0; copyIndex < damagedCopyCount; copyIndex++) {
+                content.put(copyIndex * Volume.BLOCK_BYTES + 56, (byte) 8);
+            }
+            file.write(0, content.clear());
+        }
+
+        SegmentedLog log = new TestLog(copy, SETTINGS).log;
+        assertThat(log.getDiskCondition()).isEqualTo(expectedCondition);
+        assertThat(log.getConfirmedBranches()).isEqualTo(damagedCopyCount == 1 ? List.of(5L, 9L) : List.of());
     }
 
     @Test

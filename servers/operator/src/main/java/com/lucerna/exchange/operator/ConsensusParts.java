@@ -123,7 +123,7 @@ final class ConsensusParts {
                 spec.operatorId(),
                 spec.getOperatorCount(),
                 Duration.ofMillis(spec.cluster().electionTimeoutMs()));
-        raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, runtime.epochClock(), runtime.random());
+        raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, runtime.random());
         verifier = new OutputVerifier(spec, raft, replica, peers);
 
         restorer = new StateRestorer(

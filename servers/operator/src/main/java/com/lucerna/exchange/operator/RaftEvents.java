@@ -56,6 +56,11 @@ final class RaftEvents implements RaftListener {
     }
 
     @Override
+    public void onWitnessRequired(long term, long index) {
+        parts.orderPort.sendCommitNotice(term, index);
+    }
+
+    @Override
     public Set<Integer> listMissingWitnesses(Set<Integer> answeredIds, long term, int nodeMask) {
         WitnessSet witnessSet = parts.orderPort.getWitnessSet();
         ExclusionRecord record = witnessSet.findLatestRecord();

@@ -95,7 +95,7 @@ final class HistoryCopier {
             entryWriter.accept((term, type, buffer, offset, length) ->
                     runUntil(agents, () -> log.tryAppend(term, type, buffer, offset, length)));
             log.saveTermAndVote(log.getTerm(log.getLastIndex()), RaftNode.NO_NODE);
-            runUntil(agents, () -> log.getDurableIndex() == log.getLastIndex() && log.isTermAndVoteDurable());
+            runUntil(agents, () -> log.getDurableIndex() == log.getLastIndex() && log.isStateDurable());
             log.markIntact();
             runUntil(agents, log::isIntactDurable);
         }

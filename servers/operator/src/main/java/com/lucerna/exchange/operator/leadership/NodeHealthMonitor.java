@@ -171,7 +171,8 @@ public final class NodeHealthMonitor {
         failure.observeLeader(
                 leaderId != RaftNode.NO_NODE && placement.isMuchSlower(peers[leaderId].serviceDelayNs(), meanDelayNs),
                 nowNs);
-        if (raft.canPropose()) {
+        // A leader that reaches no gateway may be unable to confirm its branch, and so to propose.
+        if (raft.canPropose() || (raft.getRole() == RaftRole.LEADER && raft.getTermStartIndex() == Long.MAX_VALUE)) {
             var own = new NodeHealth(
                     /* canLead= */ true,
                     logSpace,

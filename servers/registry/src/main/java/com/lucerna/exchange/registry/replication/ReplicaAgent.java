@@ -40,7 +40,6 @@ import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
 import org.agrona.concurrent.Agent;
-import org.agrona.concurrent.SystemEpochClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -50,6 +49,12 @@ import org.slf4j.LoggerFactory;
  * before the operators' receipts have confirmed its journal.
  */
 final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, AutoCloseable {
+    private static final long QUERY_TERM_STEP = 1 << 24;
+    private static final long MISSING_PEER_TERM_FACTOR = 1 << 18;
+
+    /** The year 2109. It keeps a scaled clock from overflowing a term. */
+    private static final long MAX_CLOCK_MS = 1L << 42;
+
     /** Covers five round trips between distant sites, and leaves most of 5 s for the clients to find the new leader. */
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
 
@@ -118,8 +123,7 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
                 writerLoop::wake,
                 backgroundLoop::wake,
                 loop::wake);
-        raft = new RaftCore(
-                config, log, links, this, BootClock.INSTANCE, SystemEpochClock.INSTANCE, new SecureRandom());
+        raft = new RaftCore(config, log, links, this, BootClock.INSTANCE, new SecureRandom());
         probes = new TermProbes(
                 config, raft, links, () -> credentials.getManifest().membershipVersion());
         preference = new LeaderPreference(replicaId, System.nanoTime());
@@ -302,6 +306,22 @@ final class ReplicaAgent implements Agent, ReplicaLinks.Handler, RaftListener, A
         connectedPeerIds.add(peerId);
         probes.sendFirstProbe(peerId);
         raft.onLinkOpened(peerId);
+    }
+
+    /** A replica's log is deleted and replaced when its journal is ahead, so it has no ancestry that could be compared. */
+    @Override
+    public boolean tracksBranches() {
+        return false;
+    }
+
+    /**
+     * Replaced logs forget their terms, so the clock orders them. A missing replica may return with further queries, and the scaled clock
+     * gains a step on those in 64 ms.
+     */
+    @Override
+    public long chooseQueryTerm(long highestTerm, boolean isPeerMissing) {
+        long clockMs = Math.min(System.currentTimeMillis(), MAX_CLOCK_MS);
+        return Math.max(highestTerm + QUERY_TERM_STEP, isPeerMissing ? MISSING_PEER_TERM_FACTOR * clockMs : clockMs);
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 
@@ -83,7 +84,17 @@ record FaultyLog(RaftLog delegate, PlantedBug bug, LongConsumer durableIndexObse
     }
 
     @Override
-    public boolean isTermAndVoteDurable() {
-        return delegate.isTermAndVoteDurable();
+    public List<Long> getConfirmedBranches() {
+        return delegate.getConfirmedBranches();
+    }
+
+    @Override
+    public void saveConfirmedBranches(List<Long> branchIds) {
+        delegate.saveConfirmedBranches(branchIds);
+    }
+
+    @Override
+    public boolean isStateDurable() {
+        return delegate.isStateDurable();
     }
 }
