@@ -83,3 +83,26 @@ majority which is lost directly after such delays is refused as `OVERLOADED` for
 ## Where the time goes now
 The limit starts after three intervals of growth, so that a stall refuses nothing. By then the backlog is 150 to 350 ms, and the first second of an overload has such a p99. Only a queue in the gateway could refuse those requests after the fact.
 A slowdown of the engine that lasts about 100 ms and queues more than 50 ms now causes refusals; before, it had 500 ms.
+
+## Independent test (model-labelled)
+A model tester ran 1,200 to 2,000 sessions on real processes that shared four cores. The engines were interpreted, and were offered about five times what they executed. Each row is one run, and none broke a promise.
+
+| Besides the overload | Result |
+| --- | --- |
+| The leader and a gateway are killed | No refusal in the last 8 s of calm |
+| The leader and a gateway are frozen, 70% of the clients reconnect, all disks stall, and an idle period follows | No refusal afterwards. The slowest result took 12 s |
+| 70% of the clients reconnect | One login a second before that. They were back after 10 s, and in a second run after 15 s |
+| Operators of 2dc7f208 | The credit did not bound the backlog: p99 was 2.2 s, and 2% of the risk-reducing requests were refused, or 20% in the first 5 s |
+
+The first two rows preceded the corrections of the batch interval and of ineffective limits.
+
+Two faults are fixed, with `LoginCreditTest`:
+
+- The logins of the administrator and of oracle keys waited behind every trader's.
+- After a change of leader, held logins took all credit from revalidations, so a connected session got no fill and no private read.
+
+These remain:
+
+- A stall of 400 to 500 ms while the first backlog drains counts as proof that cancels alone do not fit. Cancels at a tenth of the capacity are then refused until it has drained. One real run refused 21% of the risk-reducing requests in the overload's first 5 s.
+- A shard learns a key's scopes from a login. An oracle key that moves to a shard which has never seen it still waits, as does an admin key other than the first.
+- A trader whose login waits can cancel nothing meanwhile.

@@ -52,3 +52,7 @@ Rejected:
 
 ## What remains
 A gateway still closes a subscriber's connection after 10 s without any current feed source. Each subscriber still spends a handshake on its first search.
+
+## Independent test (model-labelled)
+On real processes, an overload without a fault moved no client: 2,015 sessions logged in once a second, which is the workload's churn. Acknowledgments continued while a gateway was frozen for 8 s under overload.
+The audit passed ten faults, without its time limits. They included a gateway with a full disk, one with each direction blocked, and one isolated with the leader. Stalled feed links were not tested.

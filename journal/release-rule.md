@@ -152,3 +152,11 @@ reached into 30 files: a flag in four messages, a query for the leader's log end
 - **`witness-unsynced-v1` is migrated.** After a kill it can be the only record of a release, so `EarlyReleaseFile` adds it to the synced state at the first start, and then deletes it.
 - **The key is refused** like any unknown one. Ignoring it would keep a setting that does nothing.
 - **Tests.** `WatermarkRollbackTest` has the rollback cases of `UnsyncedReleaseTest`, under the remaining rule. `GatewayDiskTest` has its limit of 10 ms with all operators up again.
+
+## Independent test (model-labelled)
+A model tester upgraded an exchange of 2dc7f208 with `release_before_sync` on, under 300 requests a second from that release's SDK. The upgrade stopped at once and named the key. Without the line it completed, refused no request and broke no promise, and `witness-unsynced-v1` was gone.
+
+Gateways of 2dc7f208, of this build and of 2dc7f208 again then started on one witness file, without operators or `watermark.json`, and were killed. Each loaded the same watermark and left the same bytes. This build held the file with `O_DIRECT` and `O_DSYNC`.
+No real power loss was applied, so torn writes have only `WitnessFileTest`, which tries all 256 combinations of sectors.
+
+By its code, a running gateway no longer notices that its witness file was moved or replaced, and goes on writing to the one that it opened.
