@@ -127,7 +127,7 @@ Each file has a problem, the options with their numbers, and what failed. A late
 
 `bugs/` has one file for each bug: who found it, its cause, the fix with its
 cost, and its test. An id that starts with `new-`, `found-`, `third-`, `fourth-`, `fifth-` or `lead-` names a bug that was found while the others were being fixed.
-One that starts with `r6-` was open in release 9953d830, or was found while fixing those.
+One that starts with `r6-` was open in release 9953d830, or was found while fixing those. One with `r7-` was found after release 2dc7f208.
 The state "open" includes a bug whose remainder is an [inherent limit](../docs/guarantees.md#other-inherent-limits) or exists only with an [earlier release](../docs/compatibility.md).
 
 | Id | State | Bug |
@@ -180,6 +180,9 @@ The state "open" includes a bug whose remainder is an [inherent limit](../docs/g
 | [r6-stress-lead-4-web-streams-delay-cancels](bugs/r6-stress-lead-4-web-streams-delay-cancels.md) | open | One owner's 400 user data streams delay another's REST cancel |
 | [r6-web2-01-resent-cancel-all-executes-twice](bugs/r6-web2-01-resent-cancel-all-executes-twice.md) | open | A resent cancel-all executes twice, and cancels later orders |
 | [r6-web2-04-order-list-starts-before-its-first-id](bugs/r6-web2-04-order-list-starts-before-its-first-id.md) | open | `allOrders` from an `orderId` starts with an earlier liquidation |
+| [r7-overload-01-stall-limits-cancels](bugs/r7-overload-01-stall-limits-cancels.md) | open | A stall while an overload's backlog drains gets cancels refused |
+| [r7-overload-02-first-backlog](bugs/r7-overload-02-first-backlog.md) | open | The first second of an overload has a latency of several hundred ms |
+| [r7-overload-03-constant-wait](bugs/r7-overload-03-constant-wait.md) | open | An engine that waits for a CPU has orders refused below its capacity |
 | [r6-archive4-01-rebuild-never-ends-on-slow-disk](bugs/r6-archive4-01-rebuild-never-ends-on-slow-disk.md) | fixed | The rebuild of an archive's index never ends while a flush takes over 1 s |
 | [r6-audit-02-damaged-watermark-file-stops-start](bugs/r6-audit-02-damaged-watermark-file-stops-start.md) | fixed | A server does not start if a small state file is damaged |
 | [r6-ci-01-owner-proof-needs-receipts](bugs/r6-ci-01-owner-proof-needs-receipts.md) | fixed | An owner's balance proof fails while the operators are down |

@@ -103,6 +103,6 @@ Two faults are fixed, with `LoginCreditTest`:
 
 These remain:
 
-- A stall of 400 to 500 ms while the first backlog drains counts as proof that cancels alone do not fit. Cancels at a tenth of the capacity are then refused until it has drained. One real run refused 21% of the risk-reducing requests in the overload's first 5 s.
+- A stall of 400 to 500 ms while the first backlog drains counts as proof that cancels alone do not fit. Cancels at a tenth of the capacity are then [refused](bugs/r7-overload-01-stall-limits-cancels.md) until it has drained. One real run refused 21% of the risk-reducing requests in the overload's first 5 s.
 - A shard learns a key's scopes from a login. An oracle key that moves to a shard which has never seen it still waits, as does an admin key other than the first.
 - A trader whose login waits can cancel nothing meanwhile.

@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ClusterLoadEncoder;
 import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
@@ -261,6 +262,47 @@ class OverloadTest {
         runFor(1_000, 150, CAPACITY_PER_MS);
         assertThat(refusedCounts).containsKey(heavy);
         assertThat(maxLatencyMs).isLessThanOrEqualTo(50);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r7-overload-01-stall-limits-cancels", message = "cancels at a tenth of the capacity")
+    void refusesNoCancelForAStallWhileTheBacklogDrains() {
+        runFor(1_000, 50, CAPACITY_PER_MS);
+        while (refusedCounts.isEmpty()) {
+            runFor(1, 300, CAPACITY_PER_MS);
+        }
+        heavyCommand = TestMessages.CANCEL;
+        refusedCounts.clear();
+
+        runFor(60, 10, CAPACITY_PER_MS);
+        runFor(500, 10, 0);
+        runFor(1_000, 10, CAPACITY_PER_MS);
+
+        assertThat(refusedCounts).as("cancels at a tenth of the capacity").doesNotContainKey(heavy);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r7-overload-02-first-backlog", message = "the latency in the first second")
+    void backlogIsShortInTheFirstSecondOfAnOverload() {
+        runFor(1_000, 50, CAPACITY_PER_MS);
+
+        runFor(1_000, 300, CAPACITY_PER_MS);
+
+        assertThat(maxLatencyMs).as("the latency in the first second").isLessThanOrEqualTo(100);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "r7-overload-03-constant-wait", message = "orders at half of the capacity")
+    void refusesNothingForAConstantWaitOfTheEngine() {
+        runFor(1_000, 50, CAPACITY_PER_MS);
+        isTransitAtEngine = true;
+        transitMs = 100;
+        runFor(2_000, 50, CAPACITY_PER_MS);
+        refusedCounts.clear();
+
+        runFor(5_000, 50, CAPACITY_PER_MS);
+
+        assertThat(refusedCounts).as("orders at half of the capacity").isEmpty();
     }
 
     @Test
