@@ -38,6 +38,9 @@ final class RequestCredit {
 
     private static final double MAX_DRAINED_RATIO = 0.9;
 
+    /** An interval of this duration counts toward {@link #DRAIN_TIMEOUT_NS} with neither its time nor its growth of the queue. */
+    private static final long MIN_STALL_NS = MILLISECONDS.toNanos(100);
+
     /** Longer than the effect of a failover, which as one interval counts for at most a third of it. */
     private static final long INEFFECTIVE_TIMEOUT_NS = MILLISECONDS.toNanos(300);
 
@@ -130,11 +133,19 @@ final class RequestCredit {
         long queueCount = interval.minUnansweredCount();
         if (!isLimited() || queueCount <= Math.max(MIN_START_COUNT, cancels.maxCredit)) {
             drainStartCount = Long.MAX_VALUE;
-        } else if (queueCount < MAX_DRAINED_RATIO * drainStartCount) {
+            return;
+        }
+        boolean isStall = interval.durationNs() >= MIN_STALL_NS;
+        if (queueCount < MAX_DRAINED_RATIO * drainStartCount) {
             drainStartCount = queueCount;
             drainStartNs = nowNs;
+        } else if (isStall) {
+            drainStartNs += interval.durationNs();
         } else if (!cancels.isActive && nowNs - drainStartNs >= DRAIN_TIMEOUT_NS) {
             cancels.start(nowNs);
+        }
+        if (isStall) {
+            drainStartCount += meter.getUnansweredCount() - queueCount;
         }
     }
 

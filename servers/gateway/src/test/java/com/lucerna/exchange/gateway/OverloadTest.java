@@ -263,6 +263,23 @@ class OverloadTest {
         assertThat(maxLatencyMs).isLessThanOrEqualTo(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 500", "800, 400", "800, 600"})
+    void refusesNoCancelForAStallWhileTheBacklogDrains(int ordersPerMs, int stallMs) {
+        runFor(1_000, 50, CAPACITY_PER_MS);
+        while (refusedCounts.isEmpty()) {
+            runFor(1, ordersPerMs, CAPACITY_PER_MS);
+        }
+        heavyCommand = TestMessages.CANCEL;
+        refusedCounts.clear();
+
+        runFor(60, 10, CAPACITY_PER_MS);
+        runFor(stallMs, 10, 0);
+        runFor(1_000, 10, CAPACITY_PER_MS);
+
+        assertThat(refusedCounts).doesNotContainKey(heavy);
+    }
+
     @Test
     void refusalSaysWhenTheBacklogWillHaveBeenExecuted() {
         while (refusedCounts.isEmpty()) {
