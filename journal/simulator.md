@@ -95,3 +95,9 @@ Seeds 3,100,001 to 3,110,000 passed at the first attempt.
 
 A seed simulates about 7 s. On a shared 32-core machine, `--seed 21500 --count 2000 --threads 3` took 350 s, which is about
 0.5 s a seed on one core.
+
+## The limit of memory mappings
+
+`SimulationTest` once ended with a segmentation fault, in a write to a batch that a snapshot had just mapped. Its 32 concurrent simulations reached 65,489 mappings, of the 65,530 that Linux allows.
+At that limit `munmap` can fail. By reading, `ChunkRestorer` then closes its loader a second time, and so unmaps a range that another thread has reserved meanwhile; that step was not observed.
+A region now ignores a repeated close, and at most 16 simulations run at once, with the same seeds.

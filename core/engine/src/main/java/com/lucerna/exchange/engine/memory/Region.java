@@ -29,6 +29,7 @@ public final class Region implements AutoCloseable {
     private final AtomicLong populatedBytes = new AtomicLong();
     private final AtomicLong occupiedBytes = new AtomicLong(Long.MAX_VALUE);
     private boolean hasHugePages;
+    private boolean isClosed;
 
     public Region(String name, long requestedBytes) {
         this.name = name;
@@ -129,8 +130,12 @@ public final class Region implements AutoCloseable {
         return true;
     }
 
+    /** A repeated call does nothing, because the range may belong to another region by then. */
     @Override
     public void close() {
-        VirtualMemory.releaseRange(mappingAddress, mappingBytes);
+        if (!isClosed) {
+            isClosed = true;
+            VirtualMemory.releaseRange(mappingAddress, mappingBytes);
+        }
     }
 }

@@ -40,7 +40,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     private long seedCount = 1;
 
     @Option(names = "--threads", paramLabel = "N", description = "Seeds run at once (default: the number of cores).")
-    private int threadCount = Runtime.getRuntime().availableProcessors();
+    private int threadCount = Simulation.DEFAULT_THREAD_COUNT;
 
     @Option(
             names = "--scenario",

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: an exchange whose size, speeds, workload and faults all derive from a seed. */
 public final class Simulation {
+    /** A simulation has thousands of memory mappings, and Linux limits a process to 65,530 by default. */
+    public static final int DEFAULT_THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
+
     static final long HEALING_TIMEOUT_MS = 30_000;
     private static final long ARCHIVE_REPORT_INTERVAL_MS = 200;
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,10 +18,15 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource(Scenario.class)
     void passesRandomSeedsAndRepeatsThemExactly(Scenario scenario) {
-        List<RunResult> results = LongStream.concat(LongStream.rangeClosed(1, SEED_COUNT), LongStream.of(1))
-                .parallel()
-                .mapToObj(seed -> Simulation.runScenario(seed, scenario, PlantedBug.NONE, null))
-                .toList();
+        List<RunResult> results;
+        try (var executor = Executors.newFixedThreadPool(Simulation.DEFAULT_THREAD_COUNT)) {
+            List<CompletableFuture<RunResult>> runs = LongStream.concat(
+                            LongStream.rangeClosed(1, SEED_COUNT), LongStream.of(1))
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(
+                            () -> Simulation.runScenario(seed, scenario, PlantedBug.NONE, null), executor))
+                    .toList();
+            results = runs.stream().map(CompletableFuture::join).toList();
+        }
 
         assertThat(results).allSatisfy(result -> {
             assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty();
