@@ -39,7 +39,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--count", paramLabel = "K", description = "The number of seeds (default: ${DEFAULT-VALUE}).")
     private long seedCount = 1;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Seeds run at once (default: the number of cores).")
+    @Option(names = "--threads", paramLabel = "N", description = "Seeds run at once (default: the cores, up to 16).")
     private int threadCount = Simulation.DEFAULT_THREAD_COUNT;
 
     @Option(
