@@ -1,5 +1,9 @@
 # Where the time of an order goes
 
+The measurements are in the order in which they were made.
+
+## Waiting for the gateway's sync: 9953d830 and 1239c349
+
 `reference.toml` at full size, which is one machine with 32 EPYC vCPUs and one disk: 200,000 messages/s, 40,300 sessions, three operators and four gateways.
 Commits 9953d830 and 1239c349 ran in turn, three times each. Between them, [results began to wait for the gateway's sync](bugs/r6-k01-release-before-gateway-sync.md) and
 [for a logged hash](bugs/r6-k17-unchecked-replay-tail.md). The two were not timed apart. No run refused a request, broke a promise or skipped a check.
@@ -15,7 +19,7 @@ Commits 9953d830 and 1239c349 ran in turn, three times each. Between them, [resu
 
 **The median p99 rose from 1.79 to 4.70 ms, and the p50 from 0.82 to 2.45 ms.**
 
-## The stages
+### The stages
 
 This is the last pair of runs, which had the least steal. The stages are the servers' own histograms over 105 s of the peak. Those have two buckets for each power of two, so the
 percentiles are interpolated, and can be off by a third. The first three rows count log writes or entries, and not requests. Times are in µs. The servers of one kind are within 3% of each other, except in execution.
@@ -40,3 +44,66 @@ Each stage then takes about two such writes, which fits a wait for the write in 
 This run did not trace single requests; [an earlier trace](latency-tail.md#where-the-time-goes) gave the disk 81% of the slowest 1%.
 
 **What stands in the way** is seven synced writers on one disk queue. Separate disks, and loads beyond the reference, were not measured.
+
+## 2dc7f208 on separate machines
+
+These runs chose what to speed up next. Three operators, eight gateways and an archive each had an 8-core virtual machine, about 2 ms apart, and some lost up to three cores to steal.
+The state and the mix were those of `growth.toml`. Each figure comes from a single run. The limit is a TCP echo along the same three round trips, measured under the load, plus one synced write. Times are in ms.
+
+| Offered/s | Acknowledged/s | p50; p99 | The limit: p50; p99 | Append to verified, mean | The leader's engine; consensus; log writer, busy |
+| --- | --- | --- | --- | --- | --- |
+| 200,000 | All | 13; 57 | 9; 21 | 4.5 | 28%; 28%; 88% |
+| 1,000,000 | 99.99% | 27; 112 | 15; 58 | 10 | 76%; 48%; 86% |
+| 2,000,000 | 1,522,000 | 190; 1,810 | 57; 905 | 93 | 98%; 67%; 62% |
+
+The network took most of the time up to 1,000,000/s, and the engine's thread, at 0.62 µs a message, set the ceiling above it. Three kinds of traffic did much worse:
+
+- **Overload.** At 3,000,000/s the acknowledged rate sank from 1,656,000 to 1,237,000/s within ten seconds, while logins grew from 20 to 4,200/s.
+- **A price gap.** Liquidating 25,000 accounts at 1,000,000/s took 3.8 s, and 2.3 million messages were refused.
+- **Cross-margin traders near their limit.** A message cost the engine 1.3 to 4.5 µs, and refusals started at 600,000/s. Clients then kept logging in, 7,000 to 15,000 times a second, even after the load had dropped.
+  On one machine with 457 s of steal, `leveraged.toml` got 274,000 to 581,000 acknowledgments a second for 800,000 offered, and its liquidations took 51 s.
+
+## The reference workload: 2dc7f208 and 72e83493
+
+The unchanged `reference.toml` ran with the default settings on a separate idle 32-core virtual machine with one disk. Its peak lasts 120 s and has two checkpoints.
+The commits alternated in the order of the rows. No run refused a request, broke a promise or skipped a check. Times are in ms.
+
+| Run | Steal in the peak; in all, s | p50 | p99 | p99.9 | Maximum | Worst 1 s p99 | Feed p99 | Bare sync, p50 and p99 in µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2dc7f208 | 279; 454 | 4.80 | 21.1 | 42.0 | 123 | 66.6 | 39.2 | 114, 267 |
+| 72e83493 | 233; 369 | 3.66 | 18.7 | 40.7 | 255 | 169 | 47.6 | 143, 268 |
+| 2dc7f208 | 10; 77 | 2.48 | 5.57 | 8.96 | 31.4 | 21.1 | 7.4 | 177, 294 |
+| 72e83493 | 14; 25 | 1.91 | 4.61 | 6.53 | 17.5 | 8.1 | 8.1 | 149, 256 |
+| 2dc7f208 | 17; 25 | 2.38 | 5.54 | 7.65 | 13.1 | 8.4 | 6.8 | 109, 184 |
+| 72e83493 | 0.3; 0.5 | 1.43 | 2.51 | 3.12 | 7.5 | 3.6 | 4.6 | 114, 181 |
+
+**The median p99 fell from 5.57 to 4.61 ms, and the p50 from 2.48 to 1.91 ms.** The host became quieter throughout, which favors the later run of each pair, and 2dc7f208 had no run without steal.
+The second pair is the fair one. The feed's p99 did not improve: it was higher in two pairs. The runs do not separate the changes.
+
+At 2% of the size, with 4 s of warm-up and a 6 s peak, the p99 **rose** in all three pairs, from 5.7 to 6.7 ms on 2dc7f208 to 7.4 to 7.7 ms on 97f1a290, while the p50 fell from 2.35 to 2.26 ms. The cause was not traced; the JVMs were still cold.
+
+### The stages
+
+The stages are differences of the servers' histograms over the peak, interpolated within buckets. 2dc7f208 has two buckets for each power of two, so its percentiles can be off by a third; 72e83493 has 16.
+The first three rows count log writes or entries, and not requests. Times are in µs: half, 90%, 99%. The last two columns are of the quiet third run.
+
+| Stage | 2dc7f208, second run | 72e83493, second run | 72e83493, third run | Its tail, 90% to 99% | Share of the time busy |
+| --- | --- | --- | --- | --- | --- |
+| One synced write of an operator's log | 603, 829, 1,382 | 446, 649, 1,168 | 349, 508, 692 | 184 | Each log writer waits for the disk 99% |
+| An engine executes an entry | 6, 20, 49 | 6, 19, 47 | 4, 12, 29 | 17 | Engines compute 12 to 17% |
+| Append to verified, at the leader | 1,237, 1,829, 3,039 | 927, 1,399, 2,590 | 729, 1,079, 1,454 | 375 | Consensus threads have work 66 to 69% on followers, 99% on the leader |
+| The rest, as the difference of the medians | about 1,180 | about 870 | about 630 | | Mostly the wait for the gateway's sync, which was not timed alone |
+| Receipt to last result, at a gateway | 2,416, 3,136, 5,764 | 1,796, 2,573, 4,414 | 1,362, 1,940, 2,434 | 494 | Shards have work 33 to 52%, the busiest 65% |
+| Schedule to result, at the client: half, 99% | 2,479, 5,567 | 1,911, 4,607 | 1,431, 2,511 | The last took 7,455 | The load generator lags 94 at 99% |
+| **The limit:** half, 99% | 416, 714 | 334, 560 | 266, 412 | | |
+
+**The limit** is two bare synced writes, an operator's and a gateway's, plus two loopback round trips. Each run first timed 2,000 direct, synced writes of 4 KiB and 2,000 echoes.
+The quiet run takes 5.4 times its limit at the median and 6.1 times at 99%, against 10 and 9 times for 1239c349 above.
+
+In that run 11.8 of the 32 CPUs ran user code, 15.2 the kernel and 2.6 interrupts, and 2.1 were idle. Polling is included, so these do not separate sending from waiting.
+The disk had a request in flight 99% of the time. It completed 38,700 writes a second, and in the second pair 30,800 against 23,200 for 2dc7f208.
+
+**Why the slow ones are slow.** A log write takes three times as long as a bare one, and each of the two synced stages lasts about two writes. The three log writers are equally busy, and the seconds of a checkpoint are no slower (p99 2.43 against 2.54 ms).
+Between runs the tail follows steal: 0.3, 14 and 233 s of it in the peak gave a p99 of 2.5, 4.6 and 18.7 ms. Single requests were not traced, including the first run's 255 ms, which was outside a checkpoint.
+
+**What stands in the way** is still two syncs in series on one saturated disk queue, and a host that takes CPUs from polling threads.
