@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.command;
 
+import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.Subcommand;
@@ -97,6 +98,9 @@ public final class DemoCommand implements Subcommand, Runnable {
             output.println(describeAccess(testbed.cluster().getDeployment(), guestKey, console.getUri()));
             openPage(getPageUri(testbed.cluster().getDeployment()), output);
             run.runLoad();
+        } catch (ExchangeException e) {
+            // A failed session fails its pending calls before it tells its listener.
+            throw new UserInputException(String.valueOf(e.getMessage()), e);
         }
     }
 
