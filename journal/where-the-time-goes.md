@@ -107,3 +107,38 @@ The disk had a request in flight 99% of the time. It completed 38,700 writes a s
 Between runs the tail follows steal: 0.3, 14 and 233 s of it in the peak gave a p99 of 2.5, 4.6 and 18.7 ms. Single requests were not traced, including the first run's 255 ms, which was outside a checkpoint.
 
 **What stands in the way** is still two syncs in series on one saturated disk queue, and a host that takes CPUs from polling threads.
+
+## Leveraged traders: 2dc7f208 and 72e83493
+
+`leveraged.toml` ran with `--scale 0.4` and the default settings on a separate idle 32-core virtual machine: 15,700 sessions, 103,700 accounts and 320,000 messages/s, rising from 480,000 to 800,000/s in the overload.
+It was also shortened to 65 s, with phases of 15, 7, 8, 17, 8, 5 and 5 s. The price paths were compressed to match, with the gap at 32 s and the funding at 24 and 33 s. The gap breaches about 39,000 accounts.
+**The full size was not measured on 72e83493,** so these figures do not compare with the full-size run above. The commits alternated in the order of the rows. No run broke a promise or skipped a check.
+
+Each phase's cell gives thousands acknowledged a second; the p99 in ms; the refused share, if any. Steal is that of the first four of these phases, and then of the whole command.
+
+| Run | Steal, s | Margin, 320 offered | Funding, 320 | Gap, 320 | Overload, 640 | Recovery, 40 | Calm, 40 | Liquidation, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2dc7f208 | 220; 319 | 320; 16 | 320; 285 | 219; 1,589; 32% | 332; 1,614; 48% | 36; 549; 8.3% | 40; 78 | 22.7 |
+| 72e83493 | 66; 257 | 320; 4.4 | 317; 89; 0.8% | 251; 1,671; 21% | 640; 93 | 40; 9.1 | 40; 2.3 | 7.2 |
+| 2dc7f208 | 174; 694 | 317; 377; 0.7% | 320; 485 | 240; 1,982; 25% | 437; 299; 32% | 40; 58; 0.09% | 40; 4.7 | 18.7 |
+| 72e83493 | 25; 42 | 320; 16 | 318; 70; 0.5% | 288; 291; 9.8% | 630; 104; 1.6% | 40; 4.1 | 40; 2.4 | 5.1 |
+| 2dc7f208 | 5; 7.9 | 320; 13 | 320; 204 | 267; 717; 17% | 608; 502; 5.1% | 40; 391; 0.1% | 40; 3.8 | 15.8 |
+| 72e83493 | 0; 0.3 | 320; 3.0 | 320; 78 | 316; 159; 1.0% | 640; 62 | 40; 2.0 | 40; 1.9 | 3.2 |
+
+2dc7f208 had more steal in every pair, so the last pair is the fair one. There **liquidation is five times as fast, and the gap's p99 falls from 717 to 159 ms.** The bounds of 2 s and 25 ms are still missed, as is the 10 ms of the funding phase.
+
+- **Worse:** 72e83493 refused 0.5 and 0.8% of the funding phase in its two runs with steal, where 2dc7f208 refused nothing and answered later. In its first run the gap's p99 was no better, and 8% of that phase's cancels and reduce-only orders were refused.
+- **Logins** stayed at 78 to 84 a second in every phase on 72e83493, which is the workload's churn of 80. 2dc7f208 does not report them.
+- **The overload phase hardly overloads 72e83493 at this scale.** The load generator's own lag was 41 to 63 ms at p99 there, which is over half of the latency.
+
+| The last pair | Margin | Funding | Gap | Overload |
+| --- | --- | --- | --- | --- |
+| The leader's engine computes at least: 2dc7f208; 72e83493 | 60%; 25% | 62%; 32% | 53%; 39% | 48%; 51% |
+| The same in the two other runs of 72e83493 | 37%, 45% | 48%, 49% | 56%, 59% | 67%, 62% |
+| Entries between append and verification at the leader, mean: 2dc7f208; 72e83493 | 30; 13 | 33; 16 | 63; 17 | 67; 18 |
+
+The engine's shares are sums of `entry_execution_ns`, and only lower bounds: under a backlog the engine executes a run of batches, and records one batch's mean time for all of them. That hides the most on 2dc7f208 from the gap on.
+The thread polls, so its CPU time is no substitute. Of the 32 CPUs, 2 to 4 were idle in these runs.
+
+**The limit** of a request is still two bare syncs and two round trips, 0.27 ms in the last run and 0.51 ms at 99%. The p99 is 6 times that in the margin phase, 150 times with funding and 310 times in the gap.
+Those two phases differ from the first by the engine's work for the settlement and the liquidations, so requests probably wait for that thread. It was not profiled here.
