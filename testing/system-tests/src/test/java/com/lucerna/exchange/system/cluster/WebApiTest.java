@@ -231,20 +231,26 @@ final class WebApiTest {
         ApiKey key = createKey();
         placeRestingOrders(key, 100_000);
         exchange.administer(new AdminCommands().setAccount(key.keyId(), 100_000, /* the default rate */ 0));
-        assertThat(JsonMapper.shared()
-                        .readTree(first.getSigned("/fapi/v1/openOrders", key).body())
-                        .size())
-                .isEqualTo(100_000);
+        assertThat(JsonMapper.shared().readTree(readOpenOrders(key)).size()).isEqualTo(100_000);
 
         placeRestingOrders(key, 100_000);
-        assertThat(JsonMapper.shared()
-                        .readTree(first.getSigned("/fapi/v1/openOrders", key).body())
-                        .size())
-                .isEqualTo(200_000);
+        assertThat(JsonMapper.shared().readTree(readOpenOrders(key)).size()).isEqualTo(200_000);
 
         placeRestingOrders(key, 1);
 
-        assertThat(first.getSigned("/fapi/v1/openOrders", key).body()).contains("More than 200000 orders");
+        assertThat(readOpenOrders(key)).contains("More than 200000 orders");
+    }
+
+    /** Each of these replies exceeds the owner's limit of bytes, so the next read must wait. */
+    private String readOpenOrders(ApiKey key) throws Exception {
+        long deadlineNs = System.nanoTime() + TestExchange.TIMEOUT.toNanos();
+        while (true) {
+            String body = first.getSigned("/fapi/v1/openOrders", key).body();
+            if (!body.contains("replies exceed its limit of bytes") || System.nanoTime() - deadlineNs > 0) {
+                return body;
+            }
+            Thread.sleep(500);
+        }
     }
 
     private static void placeRestingOrders(ApiKey key, int orderCount) {
